@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"container/list"
 	"context"
-	"crypto/rand"
 	"slices"
 	"sync"
 	"time"
@@ -107,7 +106,7 @@ func (c *Client) NewProducer(ctx context.Context, config ProducerConfig) (*Produ
 	p.config = ProducerConfig{
 		Pipeline:    config.Pipeline,
 		Stage:       source.GetStage(),
-		Name:        cmp.Or(config.Name, rand.Text()),
+		Name:        cmp.Or(config.Name, wire.DrawProducerName()),
 		Append:      config.Append,
 		AllowGaps:   config.AllowGaps || !config.Append || p.isAnonymous,
 		WindowBytes: cmp.Or(config.WindowBytes, defaultProducerWindowBytes),

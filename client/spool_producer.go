@@ -3,13 +3,11 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
-	mathrand "math/rand/v2"
+	"math/rand/v2"
 	"net"
 	"slices"
 
 	"furrow.example/furrow/errcode"
-	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/server/api/wire"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
@@ -30,6 +28,8 @@ type SpoolConfig struct {
 	// MinSpooledCount is the SpooledCount of an earlier run, if the program has kept it on another disk. With it, the node
 	// detects a rollback of its disk even if no other node has seen the lost messages.
 	MinSpooledCount uint64
+	// MinSpooledPipelineID is the PipelineID of that run. It tells a count of a deleted pipeline of the same name from a lost one.
+	MinSpooledPipelineID uint64
 }
 
 // SpoolProducer hands messages to one node, which needs no other node to accept them, and uploads them exactly once and in
@@ -58,8 +58,8 @@ type SpoolProducer struct {
 // NewSpoolProducer returns a SpoolProducer. It needs only the node at config.Address, which must have had contact with the
 // cluster since the pipeline was submitted.
 func (c *Client) NewSpoolProducer(ctx context.Context, config SpoolConfig) (*SpoolProducer, error) {
-	p := &SpoolProducer{client: c, config: config, isAnonymous: config.Name == "", runID: mathrand.Uint64()}
-	p.config.Address, p.config.Name = cmp.Or(config.Address, DefaultSpoolAddress), cmp.Or(config.Name, ident.UnnamedProducerPrefix+rand.Text())
+	p := &SpoolProducer{client: c, config: config, isAnonymous: config.Name == "", runID: rand.Uint64()}
+	p.config.Address, p.config.Name = cmp.Or(config.Address, DefaultSpoolAddress), cmp.Or(config.Name, wire.DrawProducerName())
 	if _, _, err := net.SplitHostPort(p.config.Address); err != nil {
 		return nil, errcode.New(errcode.InvalidArgument, "address %q is not HOST:PORT", p.config.Address)
 	}
@@ -69,6 +69,7 @@ func (c *Client) NewSpoolProducer(ctx context.Context, config SpoolConfig) (*Spo
 	if err := p.sendMessages(ctx, nil); err != nil {
 		return nil, err
 	}
+	p.config.MinSpooledCount, p.config.MinSpooledPipelineID = 0, 0 // The response has replaced them.
 	p.isRepeating = !config.Append && p.spooled.sequence > 0
 	return p, nil
 }
@@ -169,6 +170,9 @@ func (p *SpoolProducer) IsRepeating() bool { return p.isRepeating }
 // SpooledCount returns the number of messages that are known to be spooled under the producer's name, in all of its runs.
 func (p *SpoolProducer) SpooledCount() uint64 { return p.spooled.sequence }
 
+// PipelineID returns the id of the pipeline to which SpooledCount refers.
+func (p *SpoolProducer) PipelineID() uint64 { return p.pipelineID }
+
 // GetAcknowledgedCount asks the node how many of those messages three nodes have fsynced.
 func (p *SpoolProducer) GetAcknowledgedCount(ctx context.Context) (uint64, error) {
 	response, err := p.sendRequest(ctx, &furrowv1.SpoolRequest{})
@@ -212,7 +216,7 @@ func (p *SpoolProducer) sendMessages(ctx context.Context, messages []*furrowv1.M
 
 func (p *SpoolProducer) sendRequest(ctx context.Context, request *furrowv1.SpoolRequest) (*furrowv1.SpoolResponse, error) {
 	request.Pipeline, request.PipelineId, request.Stage, request.Producer = p.config.Pipeline, p.pipelineID, p.config.Stage, p.config.Name
-	request.MinSpooledCount = max(p.config.MinSpooledCount, p.spooled.sequence)
+	request.MinSpooledCount, request.MinSpooledPipelineId = max(p.config.MinSpooledCount, p.spooled.sequence), p.config.MinSpooledPipelineID
 	request.MayRepeat, request.IsAppending, request.RunId = !p.isAnonymous && !p.config.Append, !p.isAnonymous && p.config.Append, p.runID
 	selectNode := func(context.Context) (string, error) { return p.config.Address, nil }
 	return callSelectedNode(ctx, p.client, selectNode, p.client.spoolRPC.Spool, request, wire.IsRetryable)

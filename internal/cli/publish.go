@@ -21,11 +21,11 @@ import (
 type publisher struct {
 	*invocation
 	lineFormat
-	config          client.ProducerConfig
-	paths           []string
-	isKeyFileName   bool
-	isSpooling      bool
-	minSpooledCount uint64
+	config        client.ProducerConfig
+	paths         []string
+	isKeyFileName bool
+	isSpooling    bool
+	minSpooled    spooledCount
 	// positionalPathCount is how many of paths had no --file of their own.
 	positionalPathCount int
 
@@ -53,7 +53,7 @@ func newPublishCommand(connector *connector) *cobra.Command {
 			if command.Flags().Changed("producer") && p.config.Name == "" { // A repetition would add duplicates.
 				return errcode.New(errcode.InvalidArgument, "--producer is empty; give an id, or omit the flag for a new producer")
 			}
-			if p.minSpooledCount > 0 && !p.isSpooling {
+			if p.minSpooled.count > 0 && !p.isSpooling {
 				return newUsageError(command, errors.New("--min-spooled requires --spool"))
 			}
 			if len(p.paths) > 0 && len(arguments) > 1 {
@@ -67,7 +67,7 @@ func newPublishCommand(connector *connector) *cobra.Command {
 	flags.StringVar(&p.config.Name, "producer", "", "`ID` that makes the command safe to repeat (default: a new producer)")
 	flags.BoolVar(&p.config.Append, "append", false, "continue after the stored messages of --producer, instead of repeating them")
 	flags.BoolVar(&p.isSpooling, "spool", false, "hand the messages to the node at --address (default "+client.DefaultSpoolAddress+"), even while it is out of range")
-	flags.Uint64Var(&p.minSpooledCount, "min-spooled", 0, "fail with SPOOL_LOST unless the node has this `COUNT` of messages from earlier runs of --producer")
+	flags.Func("min-spooled", "fail with SPOOL_LOST unless the node has the messages of earlier runs of --producer, as `[PIPELINE_ID:]COUNT`", p.minSpooled.parse)
 	flags.StringVar(&p.config.Stage, "stage", "", "`NAME` of the source stage, if the pipeline has several")
 	flags.StringVar(&p.key, "key", "", "`KEY` of the messages")
 	flags.StringVar(&p.keySeparator, "key-separator", "", "split each line into key and payload at the first `SEPARATOR`")

@@ -5,11 +5,28 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
 	"sync/atomic"
 
 	"furrow.example/furrow/client"
 	"furrow.example/furrow/internal/server/api/wire"
 )
+
+// spooledCount is the value of --min-spooled.
+type spooledCount struct{ pipelineID, count uint64 }
+
+func (c *spooledCount) parse(text string) (err error) {
+	countText := text
+	if idText, rest, hasID := strings.Cut(text, ":"); hasID {
+		countText = rest
+		c.pipelineID, err = strconv.ParseUint(idText, 10, 64)
+	}
+	if err == nil {
+		c.count, err = strconv.ParseUint(countText, 10, 64)
+	}
+	return err
+}
 
 // spooler is one run of the publish command with --spool.
 type spooler struct {
@@ -25,7 +42,7 @@ func (p *publisher) runSpooler(ctx context.Context, address string) error {
 	err := s.callProducer(ctx, func(ctx context.Context) (err error) {
 		s.producer, err = p.client.NewSpoolProducer(ctx, client.SpoolConfig{
 			Address: address, Pipeline: p.config.Pipeline, Stage: p.config.Stage, Name: p.config.Name, Append: p.config.Append,
-			MinSpooledCount: p.minSpooledCount,
+			MinSpooledCount: p.minSpooled.count, MinSpooledPipelineID: p.minSpooled.pipelineID,
 		})
 		return err
 	})
@@ -55,6 +72,9 @@ func (p *publisher) runSpooler(ctx context.Context, address string) error {
 		return fmt.Errorf("%w\n%s", err, summary)
 	}
 	p.Printf("%s. They are on one node until it has uploaded them.\n", summary)
+	if p.Flags().Changed("min-spooled") {
+		p.Printf("The next run can pass --min-spooled %d:%d\n", s.producer.PipelineID(), s.spooledCount.Load())
+	}
 	return nil
 }
 

@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -26,20 +28,28 @@ func newTokenCommand(connector *connector) *cobra.Command {
 
 func newCreateTokenCommand() *cobra.Command {
 	var directory, role string
-	var consumers []string
+	var consumers, producerPrefixes []string
 	command := &cobra.Command{
 		Use: "create", Short: "Print a new API token, offline", Args: requireArguments(0),
 		RunE: func(command *cobra.Command, _ []string) error {
-			for _, consumer := range consumers {
-				if err := wire.ValidateName("--consumer", consumer); err != nil {
+			for _, name := range slices.Concat(consumers, producerPrefixes) {
+				if err := wire.ValidateName("the value of --consumer or --producer", name); err != nil {
 					return err
 				}
+			}
+			if len(producerPrefixes) > 0 && (pki.Role(role) != pki.RolePublish || len(consumers) > 0) {
+				return newUsageError(command, errors.New("--producer requires --role publish, and excludes --consumer"))
 			}
 			authority, err := pki.LoadAuthority(filepath.Join(directory, devcluster.AuthorityFile))
 			if err != nil {
 				return err
 			}
-			token, err := authority.IssueToken(pki.Role(role), consumers...)
+			var token string
+			if len(producerPrefixes) > 0 {
+				token, err = authority.IssuePublishToken(producerPrefixes...)
+			} else {
+				token, err = authority.IssueToken(pki.Role(role), consumers...)
+			}
 			if err != nil {
 				return err
 			}
@@ -49,11 +59,15 @@ func newCreateTokenCommand() *cobra.Command {
 			if pki.Role(role) == pki.RoleRead && len(consumers) == 0 {
 				command.PrintErrln("It reads status, definitions and logs. To consume results too, create one with --consumer NAME.")
 			}
+			if pki.Role(role) == pki.RolePublish && len(producerPrefixes) == 0 {
+				command.PrintErrln("It may use any producer name, also that of another device. For one device, create one with --producer PREFIX.")
+			}
 			return err
 		},
 	}
 	command.Flags().StringVar(&role, "role", string(pki.RoleRead), "admin, publish, read or monitor")
 	command.Flags().StringArrayVar(&consumers, "consumer", nil, "`NAME` under which a read token may consume results; repeatable")
+	command.Flags().StringArrayVar(&producerPrefixes, "producer", nil, "`PREFIX` of the producer names that a publish token may use; repeatable")
 	return addDirectoryFlag(command, &directory)
 }
 

@@ -39,3 +39,7 @@ prunes its address. As an owner, it publishes its discarded bounds in a valid ma
 
 **Tests.** `TestReturningNodesDiscardTheLogsOfTheirGeneration` and `TestDiscardedTaskDoesNotStopItsRecoveredUpstreamTask` in `internal/testing/simulator`;
 `recovery_release_test.go` in `control`; `TestOwnerOfProtocolVersion2ReplacesTheBoundsOfADiscardedGeneration` in `replog`.
+
+## The end of the remaining cases
+
+They all needed a running node of `53e6b59` or `005bf5f`, which [is now refused](../decisions/old-releases.md).

@@ -12,14 +12,17 @@
 
 **Cost.** After a recreation, a program whose stored count lags must drop it once.
 
-**What remains, and why.** If both counts are equal, the count proves nothing, and the rollback is that of [LOSS-29](loss-29-idle-vehicle.md).
-The restored disk and the request are then the same, byte for byte, as those of a camera that has spooled nothing since the recreation, so a node can only accept both or
-refuse both. Counts that continue across a recreation would differ, but a program uses its count as an index into its input.
-`TestEqualCountOfADeletedPipelineDoesNotHideARollback` shows it, as an expected failure.
+## Equal counts
 
-**Failed attempt.** A rollback needs a restart, so the count is certain if the running process has itself learned of the new pipeline. A second model developer built a loss report for the
-other case, in which the disk already knew the pipeline at the start. That reported this rollback, and equally the intact disk of `TestSpooledCountOfADeletedPipelineIsNoLoss`:
-a vehicle that sees a recreation, reboots, and then starts its camera. A recreation in the depot would raise a false report on each such vehicle, to find a loss that needs
-both a restore within one absence and two equal counts.
+If both counts are equal, the restored disk and the request are the same, byte for byte, as those of a camera that has spooled nothing since the recreation.
 
-**Test.** `TestCountOfADeletedPipelineDoesNotHideARollback`.
+**Fix.** The client can name the pipeline of its count, which decides. A count without one continues only if this process was already a member when the
+stage was created, because then no earlier run can have spooled for it. Otherwise it gets `NOT_FOUND`, and no loss is reported.
+
+**Rejected.** Counts that continue across a recreation would differ, but a program uses its count as an index into its input. A loss report for the
+undecidable case would be false on each vehicle that sees a recreation in the depot and reboots. Trusting any process that has itself learned of the new pipeline misses a copy from before the recreation.
+
+**Cost.** After a recreation and a reboot, a program that stores no id must drop its count once. A source that was removed and added again keeps its pipeline's id,
+so there the id does not help.
+
+**Tests.** `TestCountOfADeletedPipelineDoesNotHideARollback`, `TestEqualCountOfADeletedPipelineDoesNotHideARollback`, `TestCountWithoutAnIDContinuesIfTheRunningNodeHasSeenTheRecreation`.

@@ -1,4 +1,4 @@
-# SECURITY-7: a publish token can use any producer name (not fixed)
+# SECURITY-7: a publish token can use any producer name
 
 **Found by** an independent model tester of access control.
 
@@ -6,8 +6,15 @@
 
 **Cause.** A publish token names no producers.
 
+**Fix.** A token can name the prefixes of its producers, as a read token names its consumers. Every request that takes a producer name checks
+them. Unnamed runs stay possible: their random names start with `unnamed_`, and no publish token can list them. Only an admin may use a name of a node's spool.
+The prefixes have another separator than consumers, so a node of protocol 3 refuses such a token instead of ignoring its restriction.
+
 **Rejected.** Binding a name to the token that first used it. A node cannot tell another device from the same one with a replaced token, so every replacement would lock its
 device out until `producer delete`, which ends the deduplication. It would also break the repetition of a failed command with another token, and let any token
-reserve names first. Names in the token, as consumers have, would be a new option that protects no one while an unrestricted token exists.
+reserve names first. A namespace for each token: a replaced token would silently store a repeated input again. Requiring `--producer`: every
+documented use of a publish token would fail.
 
-**Test.** `TestPublishTokenCannotUseTheProducerOfAnotherToken` is an expected failure.
+**Limit.** A token without prefixes is one for the whole fleet. `token create` says so.
+
+**Test.** `TestPublishTokenUsesOnlyItsOwnProducers`.

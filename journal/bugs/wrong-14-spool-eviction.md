@@ -10,7 +10,8 @@
 
 **Cost.** Up to twice the memory for run ids, about 5 MB.
 
-**What remains, and why.** A request without `runId`, as from an earlier release, equals the first of a new producer, [as for a task](wrong-14-message-ids-after-deletion.md).
-So does one that is delayed beyond those 65,536 producers, or that follows an equally late read of the position by its run.
+**Other forms.** The table also remembers evicted producers without a run id, and refuses their name to a request without one. A late read of the position
+no longer revives an ended run. Once the table has forgotten any run, a first batch is accepted only after a read of the position. Only a read and a batch
+that are both delayed beyond 65,536 producers still equal a new producer's.
 
-**Test.** `TestSpoolRefusesALateFirstBatchOfAnEvictedProducer`. `TestSpoolRefusesALateFirstBatchWithoutARunID` is an expected failure.
+**Tests.** `TestSpoolRefusesALateFirstBatchOfAnEvictedProducer`, `TestSpoolRefusesALateFirstBatchInEveryForm`.

@@ -17,7 +17,11 @@ restarts the process without using an attempt (`TestLateSurplusResultUsesNoAttem
 
 **No fix is possible for the rest.** A program that answers request 1, waits for request 2 and repeats its result sends the same bytes at
 the same times as a correct program whose second result equals its first. They differ only later, after an unbounded time. Waiting for a
-leftover result would stall every correct program, and refusing versions 1 and 2 would break all released ones.
+leftover result would stall every correct program.
+
+**So new code may not use them.** From protocol 4, a submission or update stores a minimum version with each command, and the start of a program below it fails.
+A command and artifact that the pipeline already has without a minimum keep that, also with another `config`, because stored state needs its code. Asking whether the
+task has logged a step would have refused the new tasks of a rescale. Tests: `TestNewProgramOfVersion2IsRefused`, `TestOnlyStoredProgramsKeepEarlySubprocessVersions`.
 
 **Counters of results.** A program of protocol 3 that numbers its results instead of its steps gives a surplus result the next step's number, and so has this bug.
 The manual now excludes that explicitly. Both SDKs count once per step. A token that the program must copy would enforce it, but would change every implementation for a program that has two defects at once.

@@ -85,6 +85,10 @@ func (b *backend) requestStart() (executor.Traits, error) {
 	}
 	d := &decoder{data: reply}
 	b.version = d.readUint32()
+	if minVersion := uint64(b.stage.GetMinSubprocessVersion()); b.version < minVersion {
+		return executor.Traits{}, fmt.Errorf("the program uses subprocess protocol version %d, and new code needs at least %d; "+
+			"build it with the current SDK", b.version, minVersion)
+	}
 	b.traits, err = decodeTraits(d, b.version)
 	return b.traits, err
 }

@@ -11,9 +11,9 @@ import (
 	"furrow.example/furrow/task"
 )
 
-// startScriptedTask starts a stateless task of version that executes the Python statement for each step.
-func startScriptedTask(t *testing.T, version, statement string) *backend {
-	b := createBackend(t, "python3", "-c", `
+// createScriptedTask starts a stateless task of version that executes the Python statement for each step.
+func createScriptedTask(t *testing.T, version, statement string) *backend {
+	return createBackend(t, "python3", "-c", `
 import socket, struct, sys, time
 connection = socket.socket(fileno=3)
 reader, number = connection.makefile("rb"), 0
@@ -27,6 +27,10 @@ while header := reader.read(5):
         number += 1
         result = encode(b"p", (struct.pack("<Q", number) if sys.argv[1] == "3" else b"") + bytes(12))
         exec(sys.argv[2])`, version, statement)
+}
+
+func startScriptedTask(t *testing.T, version, statement string) *backend {
+	b := createScriptedTask(t, version, statement)
 	_, err := b.Start()
 	require.NoError(t, err)
 	return b

@@ -19,7 +19,7 @@ const (
 )
 
 // tokenPattern matches an API token. A signature has about 95 characters, so the placeholders of a manual do not match.
-var tokenPattern = regexp.MustCompile(`furrow1\.[\w~-]+\.[A-Z2-7]+\.[\w-]{64}`)
+var tokenPattern = regexp.MustCompile(`furrow1\.[\w~+-]+\.[A-Z2-7]+\.[\w-]{64}`)
 
 // CheckNoCredentials refuses a valid archive that holds secrets which `furrow init`, `node enroll`, `token create` or `dev` wrote,
 // under any name. They default to the working directory, so `artifact: .` would copy them to the nodes.

@@ -17,6 +17,9 @@ func TestTokenIsFoundInAnyKindOfFile(t *testing.T) {
 	for _, format := range []string{"%s\n", "export TOKEN=%s", `curl -H "Authorization: Bearer %s"`, "Client(addresses, '%s')"} {
 		require.True(t, holdsCredentials(fmt.Appendf(nil, format, token)), format)
 	}
+	token, err = authority.IssuePublishToken("camera")
+	require.NoError(t, err)
+	require.True(t, holdsCredentials([]byte(token)))
 	for _, text := range []string{"TOKEN=furrow1.ROLE.ID.SIGNATURE", "furrow token revoke furrow1.admin.ABCDEFGH2345.SIGNATURE"} {
 		require.False(t, holdsCredentials([]byte(text)), text)
 	}

@@ -16,13 +16,14 @@ import (
 
 // A token is "furrow1.ROLE.ID.SIGNATURE". The signature covers the first three fields. The prefix is the format
 // version, and separates tokens from certificates, which the same key signs. ROLE is followed by "~" and the base64
-// encoding of each consumer name.
+// encoding of each consumer name, or by "+" and that of each producer prefix. A node of protocol version 3 refuses the latter.
 const (
 	tokenPrefix       = "furrow1"
 	tokenIDLength     = 12
 	consumerSeparator = "~"
-	// maxTokenConsumers keeps a token within the size limit of request headers.
-	maxTokenConsumers = 16
+	producerSeparator = "+"
+	// maxTokenNames keeps a token within the size limit of request headers.
+	maxTokenNames = 16
 )
 
 var tokenIDPattern = regexp.MustCompile(fmt.Sprintf(`^[A-Z2-7]{%d}$`, tokenIDLength))
@@ -34,6 +35,13 @@ type Claims struct {
 	ID string
 	// Consumers names the cursors that a token with RoleRead may use.
 	Consumers []string
+	// ProducerPrefixes, unless it is empty, restricts the producer names of a token with RolePublish.
+	ProducerPrefixes []string
+}
+
+// AllowsProducer reports whether the token may publish as the named producer, read its position, end its runs and forget it.
+func (c Claims) AllowsProducer(name string) bool {
+	return len(c.ProducerPrefixes) == 0 || slices.ContainsFunc(c.ProducerPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 
 // AllowsConsumer reports whether the token may create, move and delete the cursors of the named consumer. A cursor
@@ -94,14 +102,23 @@ func (a *Authority) IssueToken(role Role, consumers ...string) (string, error) {
 	if len(consumers) > 0 && role != RoleRead {
 		return "", errcode.New(errcode.InvalidArgument, "a token with consumers must have the role %q, not %q", RoleRead, role)
 	}
-	if len(consumers) > maxTokenConsumers {
-		return "", errcode.New(errcode.InvalidArgument, "consumer count %d exceeds the limit of %d", len(consumers), maxTokenConsumers)
+	return a.signNamedToken(role, consumerSeparator, consumers)
+}
+
+// IssuePublishToken creates a token with RolePublish and the given Claims.ProducerPrefixes.
+func (a *Authority) IssuePublishToken(producerPrefixes ...string) (string, error) {
+	return a.signNamedToken(RolePublish, producerSeparator, producerPrefixes)
+}
+
+func (a *Authority) signNamedToken(role Role, separator string, names []string) (string, error) {
+	if len(names) > maxTokenNames {
+		return "", errcode.New(errcode.InvalidArgument, "name count %d exceeds the limit of %d", len(names), maxTokenNames)
 	}
 	scope := []string{string(role)}
-	for _, consumer := range consumers {
-		scope = append(scope, base64.RawURLEncoding.EncodeToString([]byte(consumer)))
+	for _, name := range names {
+		scope = append(scope, base64.RawURLEncoding.EncodeToString([]byte(name)))
 	}
-	return a.signToken(strings.Join(scope, consumerSeparator))
+	return a.signToken(strings.Join(scope, separator))
 }
 
 // IssueFounderToken creates a token for one Bootstrap or RecoverCluster request. The caller must not store it.
@@ -132,17 +149,22 @@ func (t *Trust) VerifyToken(token string) (Claims, error) {
 }
 
 func parseClaims(scope, id string) (Claims, error) {
-	fields := strings.Split(scope, consumerSeparator)
-	claims := Claims{Role: Role(fields[0]), ID: id}
+	claims := Claims{ID: id}
+	separator, names := consumerSeparator, &claims.Consumers
+	if strings.HasPrefix(scope, string(RolePublish)) {
+		separator, names = producerSeparator, &claims.ProducerPrefixes
+	}
+	fields := strings.Split(scope, separator)
+	claims.Role = Role(fields[0])
 	if _, err := ParseRole(fields[0]); err != nil && claims.Role != RoleFounder {
 		return Claims{}, err
 	}
 	for _, encoded := range fields[1:] {
-		consumer, err := base64.RawURLEncoding.DecodeString(encoded)
+		name, err := base64.RawURLEncoding.DecodeString(encoded)
 		if err != nil {
-			return Claims{}, errcode.New(errcode.Unauthenticated, "token %s has a malformed consumer name: %v", id, err)
+			return Claims{}, errcode.New(errcode.Unauthenticated, "token %s has a malformed name: %v", id, err)
 		}
-		claims.Consumers = append(claims.Consumers, string(consumer))
+		*names = append(*names, string(name))
 	}
 	return claims, nil
 }

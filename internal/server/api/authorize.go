@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/network/connlimit"
 	"furrow.example/furrow/internal/network/pki"
 	"furrow.example/furrow/internal/node/dataplane/runner"
@@ -134,6 +135,21 @@ func authorizeConsumer(ctx context.Context, consumer string) error {
 	if claims := getClaims(ctx); !claims.AllowsConsumer(consumer) {
 		return errcode.New(errcode.PermissionDenied, "token %s allows the consumers %q; use one from `furrow token create --consumer %q`",
 			claims.ID, claims.Consumers, consumer)
+	}
+	return nil
+}
+
+// authorizeProducer checks that producer is a valid name that the request's token may use.
+func authorizeProducer(ctx context.Context, producer string) error {
+	if err := wire.ValidateName("producer", producer); err != nil {
+		return err
+	}
+	switch claims := getClaims(ctx); {
+	case strings.HasPrefix(producer, ident.SpoolProducerPrefix) && claims.Role != pki.RoleAdmin:
+		return errcode.New(errcode.PermissionDenied, "producer names that start with %q belong to the spools of nodes", ident.SpoolProducerPrefix)
+	case !claims.AllowsProducer(producer) && !strings.HasPrefix(producer, ident.UnnamedProducerPrefix):
+		return errcode.New(errcode.PermissionDenied, "token %s allows unnamed producers and those whose names start with %q; "+
+			"use one from `furrow token create --role publish --producer %q`", claims.ID, claims.ProducerPrefixes, producer)
 	}
 	return nil
 }

@@ -42,13 +42,17 @@ func (s *server) SubmitPipeline(
 	if err := s.replicateArtifacts(ctx, definition); err != nil {
 		return respondToMutation[furrowv1.Pipeline](nil, err)
 	}
+	restricted, err := s.restrictNewPrograms(ctx, definition, &controlstate.Pipeline{})
+	if err != nil {
+		return nil, err
+	}
 	requestID := hashRequestID("submit", request.Msg.GetRequestId())
 	id := ident.NewSubmittedPipelineID(requestID, rand.Uint64())
 	var pause []controlstate.Operation
 	if request.Msg.GetIsPaused() {
 		pause = append(pause, controlstate.SetPaused{ID: id, IsPaused: true})
 	}
-	result := s.submitOperationAtEpoch(ctx, requestID, request.Msg.GetRequestEpoch(), controlstate.CreatePipeline{ID: id, Spec: definition}, pause...)
+	result := s.submitOperationAtEpoch(ctx, requestID, request.Msg.GetRequestEpoch(), controlstate.CreatePipeline{ID: id, Spec: restricted}, pause...)
 	if result != nil && errcode.Of(result) != errcode.AlreadyExists && !errors.Is(result, controlstate.ErrRequestExpired) {
 		return nil, result
 	}
@@ -62,7 +66,7 @@ func (s *server) SubmitPipeline(
 	case pipeline == nil || !pipeline.ID.IsSubmittedBy(requestID):
 		return nil, cmp.Or(result, errcode.New(errcode.Conflict,
 			"request_id %.200q created a pipeline that has another name, or has since been deleted", request.Msg.GetRequestId()))
-	case pipeline.Revision == 1 && !proto.Equal(pipeline.Spec, definition):
+	case pipeline.Revision == 1 && !proto.Equal(spec.OmitRestrictions(pipeline.Spec), definition):
 		return nil, errcode.New(errcode.Conflict,
 			"request_id %.200q created pipeline %q from another definition", request.Msg.GetRequestId(), pipeline.Spec.GetName())
 	}
@@ -96,13 +100,14 @@ func decodeDefinition(definition *furrowv1.PipelineSpec, yaml string) (*furrowv1
 		}
 		definition = file.Pipeline
 	}
+	definition = spec.OmitRestrictions(definition)
 	return definition, spec.Normalize(definition)
 }
 
 func describePipeline(pipeline *controlstate.Pipeline) *furrowv1.Pipeline {
 	return &furrowv1.Pipeline{
 		Name: pipeline.Spec.GetName(), Id: uint64(pipeline.ID), Revision: pipeline.Revision, IsPaused: pipeline.IsPaused,
-		Spec: spec.SanitizeDefinition(spec.GetDefinition(pipeline.Spec)), Layout: describeLayout(pipeline),
+		Spec: spec.SanitizeDefinition(spec.OmitRestrictions(spec.GetDefinition(pipeline.Spec))), Layout: describeLayout(pipeline),
 	}
 }
 

@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"math"
 	"slices"
 
@@ -29,9 +28,9 @@ func (s *server) Publish(
 	producer, firstSequence := request.Msg.GetProducer(), request.Msg.GetFirstSequence()
 	isAnonymous := producer == "" && firstSequence == 0
 	if isAnonymous {
-		producer, firstSequence = rand.Text(), 1
+		producer, firstSequence = wire.DrawProducerName(), 1
 	}
-	if err := wire.ValidateName("producer", producer); err != nil {
+	if err := authorizeProducer(ctx, producer); err != nil {
 		return nil, err
 	}
 	messages, err := decodeMessages(firstSequence, request.Msg.GetMessages())
@@ -188,7 +187,7 @@ type producerRequest interface {
 
 // findProducerTasks returns the tasks that hold the positions of the producer, indexed by partition.
 func (s *server) findProducerTasks(ctx context.Context, request producerRequest, groupIndex *uint32) (*controlstate.Pipeline, []ident.TaskID, error) {
-	if err := wire.ValidateName("producer", request.GetProducer()); err != nil {
+	if err := authorizeProducer(ctx, request.GetProducer()); err != nil {
 		return nil, nil, err
 	}
 	pipeline, _, err := s.resolvePipeline(ctx, request.GetPipeline(), request.GetPipelineId(), request.GetPipelineId() == 0)

@@ -11,7 +11,6 @@ import (
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
-	"furrow.example/furrow/internal/server/api/wire"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 	"furrow.example/furrow/task"
 )
@@ -50,7 +49,7 @@ func (s *server) PublishStream(
 	if err != nil {
 		return err
 	}
-	if err := wire.ValidateName("producer", first.GetProducer()); err != nil {
+	if err := authorizeProducer(ctx, first.GetProducer()); err != nil {
 		return err
 	}
 	pipeline, err := s.findPipelineByID(ctx, ident.PipelineID(first.GetTask().GetPipelineId()))

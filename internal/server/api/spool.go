@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"crypto/rand"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -18,7 +17,7 @@ import (
 )
 
 func (s *server) Spool(ctx context.Context, request *connect.Request[furrowv1.SpoolRequest]) (*connect.Response[furrowv1.SpoolResponse], error) {
-	decoded, err := decodeSpoolRequest(request.Msg)
+	decoded, err := decodeSpoolRequest(ctx, request.Msg)
 	if err != nil {
 		return nil, err
 	}
@@ -41,16 +40,17 @@ func (s *server) Spool(ctx context.Context, request *connect.Request[furrowv1.Sp
 	}, err)
 }
 
-func decodeSpoolRequest(request *furrowv1.SpoolRequest) (decoded spool.Request, err error) {
+func decodeSpoolRequest(ctx context.Context, request *furrowv1.SpoolRequest) (decoded spool.Request, err error) {
 	decoded = spool.Request{
 		Pipeline: request.GetPipeline(), Producer: request.GetProducer(), FirstSequence: request.GetFirstSequence(),
 		PreviousHash: request.PreviousHash, MinSpooledCount: request.GetMinSpooledCount(), IsFinal: request.GetIsFinal(),
 		MayRepeat: request.GetMayRepeat(), IsAppending: request.GetIsAppending(), IsBound: request.GetPipelineId() != 0, RunID: request.GetRunId(),
+		MinSpooledPipelineID: ident.PipelineID(request.GetMinSpooledPipelineId()),
 	}
 	if decoded.Producer == "" && decoded.FirstSequence == 0 && decoded.MinSpooledCount == 0 {
-		decoded.Producer, decoded.FirstSequence, decoded.IsFinal = rand.Text(), 1, true
+		decoded.Producer, decoded.FirstSequence, decoded.IsFinal, decoded.IsAnonymous = wire.DrawProducerName(), 1, true, true
 	}
-	if err = wire.ValidateName("producer", decoded.Producer); err == nil && len(request.GetMessages()) > 0 {
+	if err = authorizeProducer(ctx, decoded.Producer); err == nil && len(request.GetMessages()) > 0 {
 		decoded.Messages, err = decodeMessages(decoded.FirstSequence, request.GetMessages())
 	}
 	return decoded, err

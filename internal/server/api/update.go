@@ -98,12 +98,10 @@ func (s *server) prepareUpdate(
 	if err := s.replicateArtifacts(ctx, definition); err != nil {
 		return err
 	}
-	if !request.GetSkipStartCheck() {
-		if err := s.checkNewCode(ctx, current, definition); err != nil {
-			return err
-		}
+	if update.Spec, err = s.restrictNewPrograms(ctx, definition, current); err != nil || request.GetSkipStartCheck() {
+		return err
 	}
-	return nil
+	return s.checkNewCode(ctx, current, update.Spec)
 }
 
 // checkUpdate returns why definition cannot replace that of current.

@@ -3,8 +3,10 @@ package api
 import (
 	"context"
 	"net/http"
+	"slices"
 
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
@@ -20,6 +22,19 @@ func (s *server) requireUpgradedState(ctx context.Context) error {
 			controlstate.PreviousProtocolVersion, state.ProtocolVersion(), state.ListNodesBelowProtocol(controlstate.PreviousProtocolVersion))
 	})
 	return err
+}
+
+// restrictNewPrograms returns the form of definition that replaces that of current.
+func (s *server) restrictNewPrograms(ctx context.Context, definition *furrowv1.PipelineSpec, current *controlstate.Pipeline) (*furrowv1.PipelineSpec, error) {
+	var hasProtocol4 bool
+	if err := s.loop.Call(ctx, func() { hasProtocol4 = s.node.Control.State().HasProtocol4() }); err != nil || !hasProtocol4 {
+		return definition, err
+	}
+	storedStages := slices.Clone(current.Spec.GetStages())
+	for _, code := range current.RetiredCode {
+		storedStages = append(storedStages, code.GetStage())
+	}
+	return spec.RestrictNewPrograms(definition, storedStages), nil
 }
 
 type http3Key struct{}

@@ -2,11 +2,13 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"testing"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/testing/simulator"
 	"furrow.example/furrow/internal/testing/virtualtime"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -34,5 +36,34 @@ func TestUpdateIsRefusedWhileTheStateHasProtocolVersion2(t *testing.T) {
 		request := &furrowv1.UpdatePipelineRequest{Yaml: addedStageFile}
 		_, err = s.UpdatePipeline(ctx, connect.NewRequest(request))
 		require.ErrorContains(t, err, "upgrade or revoke the nodes [n")
+	})
+}
+
+func TestOnlyStoredProgramsKeepEarlySubprocessVersions(t *testing.T) {
+	t.Parallel()
+	virtualtime.RunTest(t, func(t *testing.T) {
+		const format = "{name: %s, stages: [{name: a, command: [old], config: {x: %s}}, {name: b, inputs: [a], command: [%s]}]}"
+		cluster, _ := startTwoStagePipeline(t, 1)
+		_, err := cluster.Submit(fmt.Sprintf(format, "stored", "first", "old")) // As an earlier release does.
+		require.NoError(t, err)
+		ctx, s := serveInVirtualTime(t, cluster)
+		requireVersions := func(response *connect.Response[furrowv1.Pipeline], expected ...uint32) {
+			stored, err := s.findPipelineByID(ctx, ident.PipelineID(response.Msg.GetId()))
+			require.NoError(t, err)
+			for index, stage := range stored.Spec.GetStages() {
+				require.Equal(t, expected[index], stage.GetMinSubprocessVersion())
+				require.Zero(t, response.Msg.GetSpec().GetStages()[index].GetMinSubprocessVersion())
+			}
+		}
+		response, err := s.UpdatePipeline(ctx, connect.NewRequest(&furrowv1.UpdatePipelineRequest{
+			Yaml: fmt.Sprintf(format, "stored", "second", "new"), SkipStartCheck: true,
+		}))
+		require.NoError(t, err)
+		requireVersions(response, 0, 3)
+		for range 2 { // The second call is a retry.
+			response, err = s.SubmitPipeline(ctx, connect.NewRequest(&furrowv1.SubmitPipelineRequest{Yaml: fmt.Sprintf(format, "new", "first", "old"), RequestId: "a"}))
+			require.NoError(t, err)
+			requireVersions(response, 3, 3)
+		}
 	})
 }

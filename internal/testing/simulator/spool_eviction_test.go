@@ -48,6 +48,20 @@ func TestSpoolRefusesALateFirstBatchOfAnEvictedProducer(t *testing.T) {
 	}
 }
 
+func TestSpoolRefusesALateFirstBatchInEveryForm(t *testing.T) {
+	t.Parallel()
+	forgetRuns := func(c *camera) { c.startRuns(2 << 16) }
+	for _, beforeRepetition := range []func(*camera){func(*camera) {}, forgetRuns} {
+		_, err := repeatFirstBatchAfterEviction(t, 0, beforeRepetition)
+		require.ErrorContains(t, err, "run_id is required")
+	}
+	repeatRead := func(c *camera) { _, _, _ = c.spoolNamed(spool.Request{RunID: 7}, 1, 0) }
+	for _, beforeRepetition := range []func(*camera){repeatRead, forgetRuns} {
+		_, err := repeatFirstBatchAfterEviction(t, 7, beforeRepetition)
+		require.Equal(t, errcode.Conflict, errcode.Of(err))
+	}
+}
+
 // startRuns reads the positions of count new producers.
 func (c *camera) startRuns(count int) {
 	for index := range count {

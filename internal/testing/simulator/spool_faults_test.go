@@ -146,7 +146,7 @@ func TestSpooledCountOfADeletedPipelineIsNoLoss(t *testing.T) {
 	t.Parallel()
 	c := startCamera(t)
 	c.requireFrames(c.repeatInput(5))
-	drone := c.Node(c.drone.Name)
+	drone, deletedID := c.Node(c.drone.Name), c.pipeline.ID
 	require.NoError(t, c.Execute(drone, controlstate.DeletePipeline{ID: c.pipeline.ID}))
 	c.pipeline = &controlstate.Pipeline{ID: 7, Spec: c.pipeline.Spec}
 	require.NoError(t, c.Execute(drone, controlstate.CreatePipeline{ID: c.pipeline.ID, Spec: c.pipeline.Spec}))
@@ -156,7 +156,7 @@ func TestSpooledCountOfADeletedPipelineIsNoLoss(t *testing.T) {
 		c.World.RunFor(10 * time.Second)
 		c.reboot()
 	}
-	_, _, err := c.spoolNamed(spool.Request{MinSpooledCount: 5}, 1, 0)
+	_, _, err := c.spoolNamed(spool.Request{MinSpooledCount: 5, MinSpooledPipelineID: deletedID}, 1, 0)
 	require.NoError(t, err)
 	_, position, err := c.spoolNamed(spool.Request{MinSpooledCount: 5, IsBound: true}, 6, 7)
 	require.NoError(t, err)

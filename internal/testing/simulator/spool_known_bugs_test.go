@@ -41,32 +41,6 @@ func TestRollbackWithinOneAbsenceIsReported(t *testing.T) {
 	knownbug.ExpectFailure(t, "LOSS-29", len(c.listSpools(spool.StateLoss)) > 0)
 }
 
-func TestEqualCountOfADeletedPipelineDoesNotHideARollback(t *testing.T) {
-	t.Parallel()
-	c := startCamera(t)
-	c.requireFrames(c.repeatInput(5))
-	drone := c.Node(c.drone.Name)
-	require.NoError(t, c.Execute(drone, controlstate.DeletePipeline{ID: c.pipeline.ID}))
-	c.pipeline = &controlstate.Pipeline{ID: 7, Spec: c.pipeline.Spec}
-	require.NoError(t, c.Execute(drone, controlstate.CreatePipeline{ID: c.pipeline.ID, Spec: c.pipeline.Spec}))
-	c.World.RunFor(10 * time.Second)
-	c.World.Isolate(c.drone.Name)
-	image := c.drone.CopyDisk()
-	c.repeatInput(5)
-	c.drone.RestoreDisk(image)
-	c.drone.Start()
-	_, _, err := c.spoolNamed(spool.Request{MinSpooledCount: 5}, 1, 0)
-	c.World.Rejoin(c.drone.Name)
-	c.World.RunFor(time.Minute)
-	knownbug.ExpectFailure(t, "LOSS-40", err != nil || len(c.listSpools(spool.StateLoss)) > 0)
-}
-
-func TestSpoolRefusesALateFirstBatchWithoutARunID(t *testing.T) {
-	t.Parallel()
-	_, err := repeatFirstBatchAfterEviction(t, 0, func(*camera) {})
-	knownbug.ExpectFailure(t, "WRONG-14", err != nil)
-}
-
 func TestReplacedDiskWhoseFirstProducerStartedOutOfRangeIsReported(t *testing.T) {
 	t.Parallel()
 	c := startCamera(t)

@@ -253,8 +253,11 @@ type StageSpec struct {
 	// This code replays the steps of all revisions up to this one, in place of the code that ran them. That can change
 	// the task's state, so it is only for code that can no longer run.
 	ReplaysRevision uint64 `protobuf:"varint,20,opt,name=replays_revision,json=replaysRevision,proto3" json:"replays_revision,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Internal to the nodes, which ignore it in requests and omit it from responses: command must use at least this
+	// version of the subprocess protocol.
+	MinSubprocessVersion uint32 `protobuf:"varint,180,opt,name=min_subprocess_version,json=minSubprocessVersion,proto3" json:"min_subprocess_version,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *StageSpec) Reset() {
@@ -406,6 +409,13 @@ func (x *StageSpec) GetReplaysRevision() uint64 {
 	return 0
 }
 
+func (x *StageSpec) GetMinSubprocessVersion() uint32 {
+	if x != nil {
+		return x.MinSubprocessVersion
+	}
+	return 0
+}
+
 var File_furrow_v1_pipeline_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_pipeline_proto_rawDesc = "" +
@@ -425,7 +435,7 @@ const file_furrow_v1_pipeline_proto_rawDesc = "" +
 	"hasResults\x12(\n" +
 	"\x10has_dead_letters\x18\x05 \x01(\bR\x0ehasDeadLetters\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x06 \x01(\bR\tisDeleted\"\xde\x05\n" +
+	"is_deleted\x18\x06 \x01(\bR\tisDeleted\"\x95\x06\n" +
 	"\tStageSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06inputs\x18\x02 \x03(\tR\x06inputs\x12\x18\n" +
@@ -446,7 +456,8 @@ const file_furrow_v1_pipeline_proto_rawDesc = "" +
 	"deadLetter\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x0f \x01(\x04R\ttimeoutMs\x12)\n" +
-	"\x10replays_revision\x18\x14 \x01(\x04R\x0freplaysRevision\x1a>\n" +
+	"\x10replays_revision\x18\x14 \x01(\x04R\x0freplaysRevision\x125\n" +
+	"\x16min_subprocess_version\x18\xb4\x01 \x01(\rR\x14minSubprocessVersion\x1a>\n" +
 	"\x10ConstraintsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a9\n" +

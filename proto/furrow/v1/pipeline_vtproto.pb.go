@@ -237,6 +237,13 @@ func (m *StageSpec) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinSubprocessVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinSubprocessVersion))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.RetryDelayMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryDelayMs))
 		i--
@@ -530,6 +537,9 @@ func (m *StageSpec) SizeVT() (n int) {
 	}
 	if m.RetryDelayMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetryDelayMs))
+	}
+	if m.MinSubprocessVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinSubprocessVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1562,6 +1572,25 @@ func (m *StageSpec) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetryDelayMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinSubprocessVersion", wireType)
+			}
+			m.MinSubprocessVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinSubprocessVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -37,6 +37,9 @@ type SpoolRequest struct {
 	PipelineId uint64 `protobuf:"varint,7,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
 	// The spooled_count of an earlier response. If the node has fewer, it reports that to the operator and fails with SPOOL_LOST.
 	MinSpooledCount uint64 `protobuf:"varint,8,opt,name=min_spooled_count,json=minSpooledCount,proto3" json:"min_spooled_count,omitempty"`
+	// In the first request of a run, the pipeline_id of that response. Without it, the request fails with NOT_FOUND if the
+	// count may be either that of a deleted pipeline of the same name, or one that the node has lost.
+	MinSpooledPipelineId uint64 `protobuf:"varint,180,opt,name=min_spooled_pipeline_id,json=minSpooledPipelineId,proto3" json:"min_spooled_pipeline_id,omitempty"`
 	// The producer will never spool again, so the node may forget it after 1,024 more have finished.
 	IsFinal bool `protobuf:"varint,9,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
 	// Each run of the producer starts with its first message, and skips spooled_count messages. If a disk fault may have lowered
@@ -134,6 +137,13 @@ func (x *SpoolRequest) GetPipelineId() uint64 {
 func (x *SpoolRequest) GetMinSpooledCount() uint64 {
 	if x != nil {
 		return x.MinSpooledCount
+	}
+	return 0
+}
+
+func (x *SpoolRequest) GetMinSpooledPipelineId() uint64 {
+	if x != nil {
+		return x.MinSpooledPipelineId
 	}
 	return 0
 }
@@ -649,7 +659,7 @@ var File_furrow_v1_spool_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_spool_api_proto_rawDesc = "" +
 	"\n" +
-	"\x19furrow/v1/spool_api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/message_api.proto\"\xb0\x03\n" +
+	"\x19furrow/v1/spool_api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/message_api.proto\"\xe8\x03\n" +
 	"\fSpoolRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\tR\x05stage\x12.\n" +
@@ -659,7 +669,8 @@ const file_furrow_v1_spool_api_proto_rawDesc = "" +
 	"\rprevious_hash\x18\x06 \x01(\x06H\x00R\fpreviousHash\x88\x01\x01\x12\x1f\n" +
 	"\vpipeline_id\x18\a \x01(\x04R\n" +
 	"pipelineId\x12*\n" +
-	"\x11min_spooled_count\x18\b \x01(\x04R\x0fminSpooledCount\x12\x19\n" +
+	"\x11min_spooled_count\x18\b \x01(\x04R\x0fminSpooledCount\x126\n" +
+	"\x17min_spooled_pipeline_id\x18\xb4\x01 \x01(\x04R\x14minSpooledPipelineId\x12\x19\n" +
 	"\bis_final\x18\t \x01(\bR\aisFinal\x12\x1d\n" +
 	"\n" +
 	"may_repeat\x18\n" +

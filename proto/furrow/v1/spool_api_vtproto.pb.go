@@ -49,6 +49,13 @@ func (m *SpoolRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinSpooledPipelineId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinSpooledPipelineId))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.IsAppending {
 		i--
 		if m.IsAppending {
@@ -601,6 +608,9 @@ func (m *SpoolRequest) SizeVT() (n int) {
 	if m.IsAppending {
 		n += 2
 	}
+	if m.MinSpooledPipelineId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinSpooledPipelineId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1064,6 +1074,25 @@ func (m *SpoolRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsAppending = bool(v != 0)
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinSpooledPipelineId", wireType)
+			}
+			m.MinSpooledPipelineId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinSpooledPipelineId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 """Published messages, and the positions that identify a sequence of them."""
 
 import base64
+import secrets
 import struct
 from collections.abc import Collection, Iterable, Iterator
 from typing import NamedTuple
@@ -82,3 +83,8 @@ class _MessageEncoder(Iterator[Message]):
 
 def format_messages(messages: list[Message]) -> list[dict[str, str]]:
     return [{"key": key.decode(), "payload": base64.b64encode(payload).decode()} for key, payload in messages]
+
+
+def draw_producer_name() -> str:
+    """Return the name of a run that has none. Every publish token may use such a name."""
+    return "unnamed_" + secrets.token_hex(12)

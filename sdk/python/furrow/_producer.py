@@ -1,7 +1,6 @@
 """Publishes messages once, and reports success only for those that are stored."""
 
 import logging
-import secrets
 from collections import deque
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
@@ -16,6 +15,7 @@ from furrow._messages import (
     PENDING_CALL_MESSAGE,
     Message,
     Position,
+    draw_producer_name,
     encode_message,
     encode_messages,
     format_messages,
@@ -61,7 +61,7 @@ class Producer:
     def __init__(self, connection: Connection, pipeline: str, stage: str, name: str, append: bool) -> None:
         self._connection = connection
         self._is_named, self._is_appending = bool(name), append
-        self._pipeline, self._name = pipeline, name or secrets.token_hex(16)
+        self._pipeline, self._name = pipeline, name or draw_producer_name()
         bound = connection.confirm_pipeline(pipeline)
         self._pipeline_id = bound["id"]
         # No quorum confirmed the pipeline at the start of this run or, once it has ended, at its end.

@@ -10,6 +10,7 @@ from furrow._messages import (
     PENDING_CALL_MESSAGE,
     Message,
     Position,
+    draw_producer_name,
     encode_message,
     encode_messages,
     format_messages,
@@ -27,12 +28,23 @@ class SpoolProducer:
     """
 
     def __init__(
-        self, connection: Connection, pipeline: str, stage: str, name: str, append: bool, min_spooled_count: int
+        self,
+        connection: Connection,
+        pipeline: str,
+        stage: str,
+        name: str,
+        append: bool,
+        min_spooled_count: int,
+        min_spooled_pipeline_id: int = 0,
     ) -> None:
         if min_spooled_count and not name:
             raise FurrowError("INVALID_ARGUMENT", f"min_spooled_count {min_spooled_count} needs a producer name")
-        self._connection, self._is_named, self._min_spooled_count = connection, bool(name), min_spooled_count
-        self._target = {"pipeline": pipeline, "stage": stage, "producer": name or secrets.token_hex(16)}
+        self._connection, self._is_named = connection, bool(name)
+        # The first response replaces these fields.
+        self._minimum: dict[str, int | str] = {"minSpooledCount": min_spooled_count}
+        if min_spooled_pipeline_id:
+            self._minimum["minSpooledPipelineId"] = str(min_spooled_pipeline_id)
+        self._target = {"pipeline": pipeline, "stage": stage, "producer": name or draw_producer_name()}
         self._target["runId"] = str(secrets.randbits(64))
         self._run_flags = {"mayRepeat": bool(name) and not append, "isAppending": bool(name) and append}
         self._spooled = Position()
@@ -49,6 +61,11 @@ class SpoolProducer:
     def spooled_count(self) -> int:
         """The number of messages that are known to be spooled under this producer's name, in all of its runs."""
         return self._spooled.sequence
+
+    @property
+    def pipeline_id(self) -> int:
+        """The id of the pipeline to which spooled_count refers."""
+        return int(self._target["pipelineId"])
 
     def get_acknowledged_count(self) -> int:
         """Ask the node how many of those messages three nodes have fsynced."""
@@ -147,12 +164,12 @@ class SpoolProducer:
             self._send_request({})  # Another run may only have read the count.
         self._target.update(pipelineId=response["pipelineId"], stage=response["stage"])
         self._spooled = Position(int(response.get("spooledCount", 0)), int(response.get("hash", 0)))
+        self._minimum = {"minSpooledCount": self._spooled.sequence}
 
     def _send_request(self, fields: dict[str, Any]) -> Any:
-        min_spooled_count = max(self._min_spooled_count, self._spooled.sequence)
         return self._connection.call_procedure(
             "SpoolService/Spool",
-            {**self._target, "minSpooledCount": min_spooled_count, **self._run_flags, **fields},
+            {**self._target, **self._minimum, **self._run_flags, **fields},
         )
 
     def _finish_run(self) -> None:

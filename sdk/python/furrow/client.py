@@ -158,14 +158,17 @@ class Client:
         append: bool = False,
         address: str = DEFAULT_SPOOL_ADDRESS,
         min_spooled_count: int = 0,
+        min_spooled_pipeline_id: int = 0,
     ) -> Iterator[SpoolProducer]:
         """Start a run of a producer that needs only the node at address, by default the one on this machine.
 
         name and append are as in open_producer, but a name belongs to that node. min_spooled_count is the spooled_count
         of an earlier run, if the program has kept it on another disk; SPOOL_LOST is raised if the node has fewer.
+        min_spooled_pipeline_id, the pipeline_id of that run, tells a count of a deleted pipeline from a lost one.
         """
         with closing(self._connection.copy_for_node(address)) as connection:
-            producer = SpoolProducer(connection, pipeline, stage, name, append, min_spooled_count)
+            minimum = min_spooled_count, min_spooled_pipeline_id
+            producer = SpoolProducer(connection, pipeline, stage, name, append, *minimum)
             yield producer
             producer._finish_run()
 

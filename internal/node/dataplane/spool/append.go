@@ -17,9 +17,6 @@ const (
 	maxBatchWeightBytes = flowcontrol.MinBackgroundWindowBytes
 	// maxFinishedProducers is how many finished producers a spool remembers, so that a delayed retry adds no duplicates.
 	maxFinishedProducers = 1024
-	maxCurrentRuns       = 1 << 16
-	// evictedRunID replaces the run id of an evicted producer. No request has it.
-	evictedRunID = 0
 )
 
 // Request is one call of a client. Without messages, it reads the position of its producer.
@@ -33,6 +30,8 @@ type Request struct {
 	PreviousHash *uint64
 	// MinSpooledCount is the number of the producer's messages that the client knows to have been spooled.
 	MinSpooledCount uint64
+	// MinSpooledPipelineID, if not 0, is the pipeline for which those were spooled.
+	MinSpooledPipelineID ident.PipelineID
 	// Messages must not be modified afterwards.
 	Messages []gateway.Message
 	// IsFinal declares that the producer will never spool again.
@@ -43,7 +42,9 @@ type Request struct {
 	IsAppending bool
 	// IsBound means that an earlier request of the same run has selected the pipeline.
 	IsBound bool
-	// RunID, if not 0, identifies the run of the producer. See checkRun.
+	// IsAnonymous means that this node has drawn the name, so that no other request has it.
+	IsAnonymous bool
+	// RunID, if not 0, identifies the run of the producer. See runTable.
 	RunID uint64
 }
 
@@ -74,48 +75,6 @@ func (s *Service) commitBatches(done func()) {
 	})
 }
 
-// checkRun refuses messages that another run of their producer has overtaken with its read of the position. mayBeRetry means
-// that the run is older than this process, whose predecessor may have uploaded the messages without an answer.
-func (s *Service) checkRun(request Request) (mayBeRetry bool, _ error) {
-	if request.RunID == 0 {
-		return false, nil
-	}
-	key := hashProducerPath(request.Pipeline, request.Stage, request.Producer)
-	current, found := s.findRun(key)
-	if found && current != request.RunID && len(request.Messages) > 0 {
-		return false, errcode.New(errcode.Conflict, "another run of producer %q has read its position since run_id %d did", request.Producer, request.RunID)
-	}
-	if !found && request.FirstSequence == 0 { // The client only reads a count, and may still retry its messages.
-		return false, nil
-	}
-	s.setRun(key, request.RunID)
-	return !found, nil
-}
-
-func (s *Service) findRun(key uint64) (runID uint64, found bool) {
-	if runID, found = s.currentRuns[key]; !found {
-		runID, found = s.previousRuns[key]
-	}
-	return runID, found
-}
-
-// setRun keeps runID for at least maxCurrentRuns further producers.
-func (s *Service) setRun(key, runID uint64) {
-	if len(s.currentRuns) >= maxCurrentRuns {
-		s.previousRuns, s.currentRuns = s.currentRuns, map[uint64]uint64{}
-	}
-	s.currentRuns[key] = runID
-}
-
-// evictProducer also ends the producer's run, because a late copy of its first request would look like a new producer's.
-func (s *spool) evictProducer(name string) {
-	s.deleteProducer(name)
-	key := hashProducerPath(s.state.Target.GetPipeline(), s.state.Target.GetStage(), name)
-	if _, found := s.findRun(key); found {
-		s.setRun(key, evictedRunID)
-	}
-}
-
 func (s *Service) checkSpooledCount(request Request, spooledCount uint64) error {
 	if request.MinSpooledCount <= spooledCount {
 		return nil
@@ -132,17 +91,20 @@ func (r Request) getTarget() *spoolpb.Target {
 }
 
 func (s *Service) appendMessages(request Request) (_ Position, err error) {
-	mayBeRetry, err := s.checkRun(request)
-	if err != nil {
-		return Position{}, err
-	}
 	var producer *spoolpb.Producer
 	open := s.findOpenSpool(request.PipelineID, request.Stage)
 	if open != nil {
 		producer = open.producers[request.Producer]
 	}
+	mayBeRetry, err := s.runs.checkRequest(request, producer != nil)
+	if err != nil {
+		return Position{}, err
+	}
 	s.recordProducerCall(request)
 	if producer != nil {
+		if s.isCountOfEarlierPipeline(request) {
+			request.MinSpooledCount = 0
+		}
 		err = open.checkLostMessages(request, producer)
 	} else if request.MinSpooledCount > 0 {
 		producer, err = s.continueEarlierProducer(request)
@@ -311,7 +273,8 @@ func (s *spool) finishProducer(producer *spoolpb.Producer) {
 	s.writeProducer(producer)
 	if s.finishedProducers = append(s.finishedProducers, producer.Name); len(s.finishedProducers) > maxFinishedProducers {
 		if oldest := s.finishedProducers[0]; s.producers[oldest].GetIsFinished() {
-			s.evictProducer(oldest)
+			s.deleteProducer(oldest)
+			s.runs.endRun(hashProducerPath(s.state.Target.GetPipeline(), s.state.Target.GetStage(), oldest))
 		}
 		s.finishedProducers = s.finishedProducers[1:]
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/spool/spoolpb"
 	"furrow.example/furrow/internal/platform"
@@ -49,15 +50,18 @@ func (s *Service) recordProducerCall(request Request) {
 
 // needsDiskRecord reports whether the disk has spooled messages, or is expected to get some out of range.
 func (s *Service) needsDiskRecord() bool {
-	if s.usage.UsedBytes > 0 {
-		return true
-	}
-	for _, target := range s.usedTargets {
-		if pipeline, found := s.control.State().PipelineByName(target.Pipeline); found && len(listSourceTasks(pipeline, target.Stage)) > 0 {
-			return true
+	return s.usage.UsedBytes > 0 || len(s.listUsedSources()) > 0
+}
+
+// listUsedSources returns the first task of each of usedTargets that exists.
+func (s *Service) listUsedSources() (firstTasks []ident.TaskID) {
+	for _, target := range platform.ListSortedValues(s.usedTargets) {
+		if pipeline, found := s.control.State().PipelineByName(target.Pipeline); found {
+			tasks := listSourceTasks(pipeline, target.Stage)
+			firstTasks = append(firstTasks, tasks[:min(1, len(tasks))]...)
 		}
 	}
-	return false
+	return firstTasks
 }
 
 func (s *Service) isDiskRecordOutdated() bool {

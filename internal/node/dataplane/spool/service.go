@@ -48,9 +48,9 @@ type Service struct {
 	// hasJoined means that this run has been a member. Without a quorum, it cannot become one again after an absence.
 	hasJoined bool
 	markAlarm *platform.Alarm
-	// currentRuns holds the Request.RunID that has last read a position, by hashProducerPath. No request outlives the process.
-	// When it is full, it becomes previousRuns.
-	currentRuns, previousRuns map[uint64]uint64
+	runs      runTable
+	// initialSources holds the first task of each used source stage when this run joined. Any other is newer than this run.
+	initialSources []ident.TaskID
 	// usedTargets holds the names of the stages for which a producer has called this node, by their index in usedTargetStream.
 	usedTargets       map[uint64]*spoolpb.Target
 	isProposingRecord bool
@@ -61,7 +61,7 @@ type Service struct {
 // New loads the stored spools, which may hold limitBytes together, and resumes their upload.
 func New(env platform.Env, control Control, gateway *gateway.Gateway, limitBytes int64) *Service {
 	s := &Service{env: env, control: control, gateway: gateway, spools: map[uint64]*spool{}, usage: Usage{LimitBytes: limitBytes}}
-	s.currentRuns, s.usedTargets = map[uint64]uint64{}, map[uint64]*spoolpb.Target{}
+	s.usedTargets = map[uint64]*spoolpb.Target{}
 	s.checkDisk(s.loadSpools())
 	s.loadUsedTargets()
 	s.markAlarm = platform.NewAlarm(env.Clock, s.markIdleDisk)
@@ -70,11 +70,12 @@ func New(env platform.Env, control Control, gateway *gateway.Gateway, limitBytes
 	wasMember := false
 	control.Watch(func(change controlstate.Change) {
 		hasJoined := control.IsMember() && !wasMember
+		if hasJoined && !s.hasJoined {
+			s.initialSources = s.listUsedSources()
+		}
 		wasMember, s.hasJoined = control.IsMember(), s.hasJoined || hasJoined
 		if hasJoined || len(change.Pipelines) > 0 {
 			s.scheduleRecordUpdate()
-		}
-		if hasJoined || len(change.Pipelines) > 0 {
 			for _, current := range platform.ListSortedValues(s.spools) {
 				current.uploader.retryNow()
 			}
