@@ -40,7 +40,10 @@ func testGRPCurl(t *testing.T, c *cluster) {
 // requireRoundTrip makes the calls of docs/api.md.
 func requireRoundTrip(t *testing.T, pipeline string, call func(procedure, body string) string) {
 	call("SubmitPipeline", fmt.Sprintf(`{"yaml": "{name: %s, stages: [{name: count, handler: count}]}"}`, pipeline))
-	call("Publish", fmt.Sprintf(`{"pipeline": %q, "producer": "p", "firstSequence": 1, "messages": [{"key": "k", "payload": "aGk="}]}`, pipeline))
+	var producer struct{ Runs []struct{ ID string } }
+	require.NoError(t, json.Unmarshal([]byte(call("GetProducer", fmt.Sprintf(`{"pipeline": %q, "producer": "p"}`, pipeline))), &producer))
+	call("Publish", fmt.Sprintf(`{"pipeline": %q, "producer": "p", "runId": %q, "firstSequence": 1, "messages": [{"key": "k", "payload": "aGk="}]}`,
+		pipeline, producer.Runs[0].ID))
 	var fetched struct {
 		Results []struct{ Payload []byte }
 		Cursors json.RawMessage

@@ -37,7 +37,11 @@ func TestUpdateIsRetryableWhileAnOwnerDoesNotAnswer(t *testing.T) {
 			cluster.World.Intercept = func(packet sim.Packet) bool {
 				return packet.From.Name != owner || packet.Service != platform.ServiceQuery && packet.Service != platform.ServiceRelay
 			}
+			other := cluster.Node("n2")
 			ctx, s := serveInVirtualTime(t, cluster)
+			if owner == s.node.Env.Self.Name { // Its queries to all other owners would be dropped too.
+				s.node = other
+			}
 			request := &furrowv1.UpdatePipelineRequest{Yaml: test.pipelineFile, DiscardedStages: []string{"b"}, SkipStartCheck: true}
 			_, err := s.updatePipeline(ctx, request)
 			require.ErrorContains(t, err, test.expectedMessage)
