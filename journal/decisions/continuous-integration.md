@@ -113,7 +113,7 @@ jobs little time. And the jobs in real time started 278 s late: they depended on
 started them only when the next job ended. The installation now precedes all jobs.
 
 `t.Parallel()` in the slowest tests of `internal/platform/wal` did not help. With the race detector on 3 cores, the package
-took 197 s instead of 134, and 305 s of system time. They stay serial.
+took 396 s of CPU time, mostly in the kernel, against 143 s for the serial tests on 8 cores. They stay serial.
 
 ### The race detector
 
