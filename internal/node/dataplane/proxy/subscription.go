@@ -70,6 +70,7 @@ type Subscription struct {
 	generation    uint64
 	location      Location
 	retryCount    int
+	subscribeTime time.Duration
 	deliveryCount uint64
 	receivedBytes uint64
 	grantedBytes  uint64
@@ -150,6 +151,7 @@ func (s *Subscription) sendSubscribe() {
 	}
 	envelope := &proxypb.Envelope{Body: &proxypb.Envelope_Subscribe{Subscribe: subscribe}}
 	s.proxy.SendToOwner(s.config.Task, s.location, platform.ClassUrgent, envelope)
+	s.subscribeTime = s.proxy.env.Clock.Now()
 	s.awaitDelivery()
 }
 
@@ -167,7 +169,7 @@ func (s *Subscription) handleTimeout() {
 		return
 	}
 	s.retryCount++
-	if s.proxy.env.Network.MeasureDelivery(s.location.Node).IsHolding(platform.ClassUrgent) {
+	if env := s.proxy.env; platform.IsRepetitionRedundant(env.Network, s.location.Node, env.Clock.Now()-s.subscribeTime) {
 		s.awaitDelivery()
 	} else {
 		s.sendSubscribe() // A node discards it until it has learned that it owns the task.

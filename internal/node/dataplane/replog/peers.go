@@ -226,7 +226,7 @@ func (t *peerTable) sendProbe(name string) {
 	now, known := t.env.Clock.Now(), t.get(name)
 	isDue := now-known.probeTime >= computeReplyTimeout(t.env, name)
 	if known.answerTime < known.probeTime {
-		isDue = now-known.probeTime >= getFailureTimeout(t.env) && !t.env.Network.MeasureDelivery(name).IsHolding(platform.ClassUrgent)
+		isDue = now-known.probeTime >= getFailureTimeout(t.env) && !platform.IsRepetitionRedundant(t.env.Network, name, now-known.probeTime)
 	}
 	if isDue && name != t.env.Self.Name {
 		t.getOrCreate(name).probeTime = now

@@ -105,6 +105,10 @@ func (l *Log) advanceRepair() {
 		}
 	}
 	if len(l.layout.Segments) > 1 {
+		if endTime := l.service.massFailure.endTime; l.env.Clock.Now() < endTime && l.countCopies() > 1 {
+			l.repairStartTime = max(l.repairStartTime, endTime+2*computeReplyTimeout(l.env, "")) // Planned changes come first.
+			l.service.repairs.remove(l)
+		}
 		if !l.hasPassed(l.repairStartTime) {
 			return
 		}

@@ -45,7 +45,7 @@ func (s *session) recordAttempt(request *retry, timeout time.Duration) {
 
 // sendAttempt sends message as the current attempt of request, unless the network may still hold an earlier one.
 func (s *session) sendAttempt(request *retry, to string, message *replogpb.Message) {
-	if request.attemptCount == 1 || !s.env.Network.MeasureDelivery(to).IsHolding(platform.ClassUrgent) {
+	if request.attemptCount == 1 || !platform.IsRepetitionRedundant(s.env.Network, to, s.env.Clock.Now()-request.startTime) {
 		s.sendMessage(to, platform.ClassUrgent, message)
 	}
 }

@@ -24,6 +24,10 @@ const (
 
 // reviewMembers starts the planned changes of followers, and schedules those of witnesses.
 func (s *Service) reviewMembers() {
+	if remaining := s.massFailure.endTime - s.env.Clock.Now(); remaining > 0 {
+		s.reviewAlarm.FireWithin(remaining)
+		return
+	}
 	for _, log := range s.listLogs() {
 		log.selector.requestReview()
 		log.scheduleAdvance()

@@ -222,7 +222,7 @@ func TestOverloadedNodeClaimsOnlyAtAVerdict(t *testing.T) {
 
 func TestDeletedPipelinesShareConsensusReads(t *testing.T) {
 	t.Parallel()
-	const nodeCount, pipelineCount = 5, 20
+	const nodeCount, pipelineCount = 5, 60
 	c := newCluster(t, 1, nodeCount, 1)
 	for index := range ident.PipelineID(pipelineCount) {
 		id := testPipeline + 1 + index
@@ -232,11 +232,31 @@ func TestDeletedPipelinesShareConsensusReads(t *testing.T) {
 			node.service.server.witnesses.Fence(ident.NewTaskID(id, 0, 0), 1, 0)
 		}
 		c.apply(controlstate.DeletePipeline{ID: id})
-		c.RunFor(sweepInterval / 10)
+		c.RunFor(time.Second)
 	}
-	c.RunFor(2 * sweepInterval)
+	c.RunFor(fullSweepInterval + sweepInterval)
 	for _, node := range c.nodes {
 		require.Empty(t, node.service.server.witnesses.ListTasks())
 	}
-	require.LessOrEqual(t, c.authority.ReadCount, 3*nodeCount)
+	require.LessOrEqual(t, c.authority.ReadCount, 5*nodeCount)
+}
+
+func TestTakeoversPrecedeRepairsAfterAMassFailure(t *testing.T) {
+	t.Parallel()
+	measureRepairDelay := func(lostFollowerCount, otherLossCount int) time.Duration {
+		c, owner := startLog(t, 24, 5)
+		c.RunFor(time.Second)
+		replicas := owner.listReplicas()
+		bystanders := slices.DeleteFunc(c.listOtherNodes(replicas...), func(name string) bool {
+			return slices.Contains(owner.history.getRecord().Witnesses.Members, c.nodes[name].env.Self)
+		})
+		startTime := c.Now()
+		c.failNodes(slices.Concat(replicas[1:1+lostFollowerCount], bystanders[:otherLossCount])...)
+		c.RunFor(testRound)
+		owner.waitUntilRepaired(3 * time.Second)
+		return c.Now() - startTime
+	}
+	usualDelay := measureRepairDelay(1, 0)
+	require.Greater(t, measureRepairDelay(1, minMassFailureCount), usualDelay+timescale.BaseTimeout)
+	require.Less(t, measureRepairDelay(2, minMassFailureCount), usualDelay+testRound, "the last copy is repaired at once")
 }

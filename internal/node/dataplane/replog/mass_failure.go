@@ -1,0 +1,38 @@
+package replog
+
+import (
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	// A mass failure is that of minMassFailureCount nodes, and one in nodesPerMassFailure, within one failure timeout of each other.
+	minMassFailureCount = 3
+	nodesPerMassFailure = 50
+	// Its failovers have the links to themselves for massFailoverReplyCount reply timeouts, and at most maxMassFailoverTimeoutCount
+	// failure timeouts.
+	massFailoverReplyCount      = 10
+	maxMassFailoverTimeoutCount = 3
+)
+
+// massFailureDetector lets takeovers precede copies where all nodes share the links. A node's own recovery budget cannot do
+// that, because it counts only the transfers to that node.
+type massFailureDetector struct {
+	env platform.Env
+	// failureTimes holds the recent verdicts, oldest first.
+	failureTimes []time.Duration
+	// endTime is when the failovers of the last mass failure have had their time.
+	endTime time.Duration
+}
+
+// recordFailure never extends endTime, and leaves as much time between two periods, so that no repair is deferred for long.
+func (d *massFailureDetector) recordFailure(nodeCount int) {
+	now, timeout := d.env.Clock.Now(), getFailureTimeout(d.env)
+	d.failureTimes = append(slices.DeleteFunc(d.failureTimes, func(earlier time.Duration) bool { return now-earlier > timeout }), now)
+	duration := min(massFailoverReplyCount*computeReplyTimeout(d.env, ""), maxMassFailoverTimeoutCount*timeout)
+	if len(d.failureTimes) >= max(minMassFailureCount, nodeCount/nodesPerMassFailure) && (d.endTime == 0 || now >= d.endTime+duration) {
+		d.endTime = now + duration
+	}
+}
