@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/node/status/health"
 	"furrow.example/furrow/internal/node/status/query"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -44,7 +45,7 @@ func (in *invocation) explainDelay(pipeline string) string {
 	}
 	advice := fmt.Sprintf("see `furrow pipeline status %s`", pipeline)
 	for _, task := range status.GetTasks() {
-		if query.IsWaiting(task.GetState()) {
+		if query.IsWaiting(taskstatus.State(task.GetState())) {
 			return fmt.Sprintf("%s/%d is %s: %s; %s", task.GetStage(), task.GetPartition(), task.GetState(), escapeCell(task.GetReason()), advice)
 		}
 	}

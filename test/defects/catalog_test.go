@@ -14,30 +14,30 @@ var catalog = []defect{
 	},
 	{
 		name:     "P2 end a rescaled task before it has sent its state",
-		file:     "internal/node/dataplane/runner/router.go",
-		original: "hasMovableState(state), r.haveInputsEnded",
+		file:     "internal/node/dataplane/rescale/router.go",
+		original: "HasMovableState(state), r.haveInputsEnded",
 		mutated:  "false, r.haveInputsEnded",
 		check:    check{"internal/testing/simulator", "TestTaskThatLearnsOfItsRescaleAfterItsInputsHaveEndedSendsItsState", "Not equal|results, .* tasks"},
 	},
 	{
 		name:     "P2 leave the timers of a rescaled task behind",
-		file:     "internal/node/dataplane/runner/handover.go",
+		file:     "internal/node/dataplane/rescale/handover.go",
 		original: "state.KeyedStartIndex() != 0 || state.HasTimers()",
 		mutated:  "state.KeyedStartIndex() != 0",
 		check:    check{"internal/testing/simulator", changeTrials, "the timer of step .* has not expired"},
 	},
 	{
 		name:     "P2 delete an ended task before its readers have released it",
-		file:     "internal/node/dataplane/runner/router.go",
-		original: "if task.outbox.HasUnreleasedTaskEdge() {",
+		file:     "internal/node/dataplane/egress/release.go",
+		original: "if t.Outbox.HasUnreleasedTaskEdge() {",
 		mutated:  "if false {",
 		check:    check{"internal/testing/simulator", "TestEndedTaskIsKeptForAReaderThatLags", "deleted with unread outputs"},
 	},
 	{
 		name:     "P2 trim the records that hold keyed state",
-		file:     "internal/node/dataplane/runner/compactor.go",
-		original: "task.keyed.appendRecord(content, live)",
-		mutated:  "task.keyed.appendRecord(content, nil)",
+		file:     "internal/node/dataplane/retention/compactor.go",
+		original: "c.Keyed.AppendRecord(content, live)",
+		mutated:  "c.Keyed.AppendRecord(content, nil)",
 		check:    check{"internal/testing/simulator", randomTrials, "did not start from the state|the keyed state in log entry"},
 	},
 	{
@@ -63,7 +63,7 @@ var catalog = []defect{
 	},
 	{
 		name:     "P2 omit the adopted tail from keyed state",
-		file:     "internal/node/dataplane/runner/task.go",
+		file:     "internal/node/dataplane/runner/recovering_task.go",
 		original: "history.State.KeyedStartIndex(), history.LastIndex, func",
 		mutated:  "history.State.KeyedStartIndex(), t.log.CommitIndex(), func",
 		check:    check{"internal/testing/simulator", randomTrials, "P2: step .* did not start from the state"},
@@ -105,19 +105,19 @@ var catalog = []defect{
 	},
 	{
 		name:     "P2 promote a hot standby that has skipped steps",
-		file:     "internal/node/dataplane/runner/hot_replay.go",
-		original: "\t\treplay.advanceReplay()",
-		mutated:  "\t\treplay.nextStepIndex = len(replay.history.Steps); replay.advanceReplay()",
+		file:     "internal/node/dataplane/standby/hot_replay.go",
+		original: "\t\th.replayer.Advance()",
+		mutated:  "\t\th.replayer.FreeSteps(); h.replayer.Advance()",
 		check:    check{"internal/testing/simulator", "TestHotStandbysUnderRandomFaults", "P2: .* did not start from the state"},
 	},
 	{
 		name:     "P2 emit an output of a standby's replay",
-		file:     "internal/node/dataplane/runner/supervisor.go",
-		original: "\t\ts.processor = newProcessor(",
-		mutated: `if h := s.replayer.history; h.IsContinuous() && len(h.Steps) > 0 {
-				task.writer.Append(&steplogpb.Record{Step: &steplogpb.Step{Outputs: h.Steps[0].Step.Outputs}})
+		file:     "internal/node/dataplane/supervisor/running.go",
+		original: "\t\tr.machine = r.Stepper.StartMachine(",
+		mutated: `if h := r.GetHistory(); h.IsContinuous() && len(h.Steps) > 0 {
+				r.Appender.Append(&steplogpb.Record{Step: &steplogpb.Step{Outputs: h.Steps[0].Step.Outputs}})
 			}
-			s.processor = newProcessor(`,
+			r.machine = r.Stepper.StartMachine(`,
 		check: check{"internal/testing/simulator", "TestHotStandbysUnderRandomFaults", "P2: an output of a replay"},
 	},
 	{
@@ -129,7 +129,7 @@ var catalog = []defect{
 	},
 	{
 		name:     "P2 no deduplication of publishes",
-		file:     "internal/node/dataplane/runner/publishes.go",
+		file:     "internal/node/dataplane/ingress/publishes.go",
 		original: "range publish.Messages[duplicateCount:]",
 		mutated:  "range publish.Messages[min(duplicateCount, 0):]",
 		check:    check{"internal/testing/simulator", randomTrials, "has accepted outputs .* for input"},
@@ -140,21 +140,21 @@ var catalog = []defect{
 		original: "\t\ts.reconcileTask(id)\n",
 		mutated: `s.reconcileTask(id)
 			for _, upstream := range s.control.State().UpstreamTasks(id) {
-				if task := s.tasks[upstream]; task != nil { task.supervisor.stop() }
+				if task := s.tasks[upstream]; task != nil { task.supervisor.RestartInstance() }
 			}
 		`,
 		check: check{"internal/testing/simulator", randomTrials, "P3: task .* was restarted within epoch"},
 	},
 	{
 		name:     "P2 replay old steps with the current code",
-		file:     "internal/node/dataplane/runner/revisions.go",
-		original: "if mayReplay(current.stage) ||",
+		file:     "internal/node/dataplane/taskcode/code.go",
+		original: "if mayReplay(current.Stage) ||",
 		mutated:  "if true ||",
 		check:    check{"internal/testing/simulator", randomTrials, "P2: step .* did not start from the state of the previous"},
 	},
 	{
 		name:     "resume timers by the calendar clock",
-		file:     "internal/node/dataplane/runner/timers.go",
+		file:     "internal/node/dataplane/stepper/timer_queue.go",
 		original: "-timer.ElapsedNanoseconds)-unloggedTime",
 		mutated:  "-max(0, clock.WallTime().UnixNano()-timer.SetUnixNanoseconds))",
 		check:    check{"internal/testing/simulator", randomTrials, "the timer of step .* expired .* early"},

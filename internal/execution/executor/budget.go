@@ -2,6 +2,12 @@ package executor
 
 import "time"
 
+// MaxBatchSteps and MaxBatchBytes bound the inputs of one call of Instance.Process. The last input may exceed the bytes.
+const (
+	MaxBatchSteps = 1024
+	MaxBatchBytes = 1 << 20
+)
+
 // BatchLimit ends a batch with the step that reaches one of its values. The zero value has no limit.
 type BatchLimit struct {
 	// Duration is the time since the start of the batch.

@@ -11,7 +11,7 @@ import (
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/network/connlimit"
 	"furrow.example/furrow/internal/network/pki"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/server/api/wire"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 	rpc "furrow.example/furrow/proto/furrow/v1/furrowv1connect"
@@ -115,7 +115,7 @@ func redactReason(ctx context.Context, reason string) string {
 	if hasRole(ctx, requiredRoles[rpc.FurrowServiceGetTaskLogsProcedure]) {
 		return reason
 	}
-	return runner.RedactTaskError(reason)
+	return taskstatus.RedactTaskError(reason)
 }
 
 // redactHealth returns a copy, because the samples of the overview share their health with all requests.

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/internal/model/ident"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/testing/virtualtime"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
@@ -19,9 +19,9 @@ func TestTaskStatusHasTheScopeOfAConsumer(t *testing.T) {
 			ctx, s := serveInVirtualTime(t, cluster)
 			_, err := s.Fetch(ctx, connect.NewRequest(&furrowv1.FetchRequest{Pipeline: "survey", Consumer: "reader", Stage: stage}))
 			require.NoError(t, err)
-			var consumers []runner.ConsumerStatus
+			var consumers []taskstatus.Consumer
 			require.NoError(t, s.loop.Call(ctx, func() { consumers = cluster.GetTaskStatus(ident.NewTaskID(pipeline.ID, 1, 0)).Consumers }))
-			require.Equal(t, []runner.ConsumerStatus{{Name: "reader", IsStageScoped: stage != ""}}, consumers)
+			require.Equal(t, []taskstatus.Consumer{{Name: "reader", IsStageScoped: stage != ""}}, consumers)
 		})
 	}
 }

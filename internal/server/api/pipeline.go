@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -19,8 +18,7 @@ import (
 	"furrow.example/furrow/internal/network/pki"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/placement"
-	"furrow.example/furrow/internal/node/dataplane/replog"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/node/status/health"
 	"furrow.example/furrow/internal/node/status/query/querypb"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -170,12 +168,12 @@ func (s *server) planRestart(ctx context.Context, pipeline *controlstate.Pipelin
 	}
 	for _, row := range table.rows[pipeline.ID] {
 		// A task reports an undone change only after it has read its log.
-		if generation > 0 && strings.HasPrefix(row.GetReason(), runner.LogPhaseReasonPrefix) {
+		if generation > 0 && row.Cause == taskstatus.CauseLogNotOpen {
 			return nil, errcode.New(errcode.Unavailable, "the failed tasks of pipeline %q cannot restart before stage %q has read its log: %s",
 				pipeline.Spec.GetName(), row.GetStage(), row.GetReason())
 		}
-		lacksLog := generation > 0 && row.GetState() == runner.StateDataUnavailable && !strings.HasSuffix(row.GetReason(), replog.NewPipelineAdvice)
-		awaitsUndoneChange := strings.HasSuffix(row.GetReason(), runner.UndoneChangeAdvice)
+		lacksLog := generation > 0 && taskstatus.State(row.GetState()) == taskstatus.DataUnavailable && row.Cause != taskstatus.CausePermanentLoss
+		awaitsUndoneChange := row.Cause == taskstatus.CauseUndoneChange
 		if pipeline.IsPaused && (lacksLog || awaitsUndoneChange) { // Ending the pause takes no revision.
 			return nil, nil
 		}

@@ -8,7 +8,7 @@ import (
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/node/status/query/querypb"
 )
 
@@ -85,7 +85,7 @@ func findTaskStatus(report *querypb.Report, id ident.TaskID) *querypb.TaskStatus
 
 // isFailingOver reports whether task has an owner that has not reported status, or has yet to recover it.
 func isFailingOver(task *controlstate.Task, status *querypb.TaskStatus) bool {
-	return !task.Owner.IsZero() && (status == nil || runner.IsAwaitingRecovery(status.GetState()))
+	return !task.Owner.IsZero() && (status == nil || taskstatus.State(status.GetState()).IsAwaitingRecovery())
 }
 
 // selectRefusalCode returns the code for an update that needs the task to run. It is retryable during a failover.

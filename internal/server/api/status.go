@@ -13,6 +13,7 @@ import (
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/placement"
 	"furrow.example/furrow/internal/node/dataplane/spool"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/node/status/health"
 	"furrow.example/furrow/internal/node/status/overview"
 	"furrow.example/furrow/internal/node/status/query"
@@ -146,7 +147,7 @@ func (s *server) addUnhealthyTasks(
 			status.UnhealthyPipelines = append(status.UnhealthyPipelines, &furrowv1.PipelineHealth{Name: pipeline.Spec.GetName(), Health: summary})
 		}
 		for _, row := range table.rows[pipeline.ID] {
-			if query.IsWaiting(row.GetState()) {
+			if query.IsWaiting(taskstatus.State(row.GetState())) {
 				status.WaitingTasks = append(status.WaitingTasks, row.TaskStatus)
 			}
 			if query.HasReplicaOn(row.GetReplicas(), status.GetDrainingNodes()) {

@@ -3,7 +3,6 @@ package api
 import (
 	"errors"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -14,7 +13,7 @@ import (
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/control"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/platform/sim"
 	"furrow.example/furrow/internal/testing/simulator"
 	"furrow.example/furrow/internal/testing/virtualtime"
@@ -72,17 +71,17 @@ func checkResumeAfterUndoneChange(t *testing.T, phase string) {
 		case "log opening":
 			applyToHosts(otherNonReplicas, (*sim.Host).Start, 0)
 			require.True(t, cluster.World.RunUntil(time.Minute, func() bool {
-				return cluster.GetTaskStatus(ident.NewTaskID(pipeline.ID, 1, 0)).State == runner.StateFailed &&
-					strings.HasPrefix(cluster.GetTaskStatus(sender).Reason, runner.LogPhaseReasonPrefix)
+				return cluster.GetTaskStatus(ident.NewTaskID(pipeline.ID, 1, 0)).State == taskstatus.Failed &&
+					cluster.GetTaskStatus(sender).Cause == taskstatus.CauseLogNotOpen
 			}))
 			expectedCode, expectedError = errcode.Unavailable, `before stage "a" has read its log`
 		case "log unavailable":
 			applyToHosts(otherNonReplicas, (*sim.Host).Start, time.Minute)
-			require.Equal(t, runner.StateDataUnavailable, cluster.GetTaskStatus(sender).State)
+			require.Equal(t, taskstatus.DataUnavailable, cluster.GetTaskStatus(sender).State)
 			expectedError = `would stop stage "a" for good`
 		default:
 			applyToHosts(others, (*sim.Host).Start, time.Minute)
-			require.Contains(t, cluster.GetTaskStatus(sender).Reason, runner.UndoneChangeAdvice)
+			require.Equal(t, taskstatus.CauseUndoneChange, cluster.GetTaskStatus(sender).Cause)
 		}
 
 		ctx, s := serveInVirtualTime(t, cluster)

@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"slices"
-	"strings"
 	"time"
 
 	"furrow.example/furrow/errcode"
@@ -11,7 +10,7 @@ import (
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/controlstate/layout"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/node/status/overview"
 	"furrow.example/furrow/internal/node/status/query/querypb"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -42,7 +41,7 @@ func (s *server) checkRetiredStages(ctx context.Context, current *controlstate.P
 	for stageIndex, before := range current.Spec.GetStages() {
 		after := spec.GetStage(definition, before.GetName())
 		if !spec.IsRetired(before) && after.GetParallelism() != before.GetParallelism() && current.HasIncompleteImport(stageIndex) {
-			return errcode.New(errcode.InvalidSpec, "stage %q: %s", before.GetName(), runner.IncompleteImportReason)
+			return errcode.New(errcode.InvalidSpec, "stage %q: %s", before.GetName(), taskstatus.IncompleteImportReason)
 		}
 		if spec.IsRetired(before) || after != nil {
 			continue
@@ -52,9 +51,9 @@ func (s *server) checkRetiredStages(ctx context.Context, current *controlstate.P
 			return err
 		}
 		for partition, status := range statuses {
-			isProcessing := slices.Contains([]string{runner.StateRunning, runner.StatePaused, runner.StateBlocked}, status.GetState())
+			isProcessing := slices.Contains([]taskstatus.State{taskstatus.Running, taskstatus.Paused, taskstatus.Blocked}, taskstatus.State(status.GetState()))
 			hasStarted := max(status.GetStatelessRevision(), status.GetKeyedRevision(), status.GetStatefulRevision()) >= current.GetCodeRevision(stageIndex)
-			if !isProcessing && (!hasStarted || status.GetState() == runner.StateUnplaced) {
+			if !isProcessing && (!hasStarted || taskstatus.State(status.GetState()) == taskstatus.Unplaced) {
 				code := s.selectRefusalCode(ctx, ident.NewTaskID(current.ID, stageIndex, partition), status)
 				return errcode.New(code, "stage %q: its tasks must run to reach their end, but no owner has started the code of partition %d; "+
 					"retry when it is running, if necessary after an update with code and requirements that a node can run", before.GetName(), partition)
@@ -84,7 +83,7 @@ func (s *server) checkClosingSenders(ctx context.Context, current *controlstate.
 				return err
 			}
 			partition := slices.IndexFunc(statuses, func(status *querypb.TaskStatus) bool {
-				return status == nil || status.GetState() == runner.StateDataUnavailable
+				return status == nil || taskstatus.State(status.GetState()) == taskstatus.DataUnavailable
 			})
 			if partition < 0 {
 				break
@@ -114,14 +113,14 @@ func (s *server) checkCodeKind(ctx context.Context, current *controlstate.Pipeli
 	}
 	// A stopped partition may have state of the new kind, because the update reverts an earlier one.
 	mayRevert := slices.ContainsFunc(statuses, func(status *querypb.TaskStatus) bool {
-		return isFailed(status.GetState()) && max(status.GetKeyedRevision(), status.GetStatefulRevision()) < current.GetCodeRevision(stageIndex)
+		return isFailed(taskstatus.State(status.GetState())) && max(status.GetKeyedRevision(), status.GetStatefulRevision()) < current.GetCodeRevision(stageIndex)
 	})
 	for partition, status := range statuses {
-		change, revision, stateReason := "keyed to stateful", status.GetKeyedRevision(), runner.KeyedStateReason
+		change, revision, cause := "keyed to stateful", status.GetKeyedRevision(), taskstatus.CauseKeyedState
 		if started.GetIsKeyed() {
-			change, revision, stateReason = "stateful to keyed", status.GetStatefulRevision(), runner.SnapshotStateReason
+			change, revision, cause = "stateful to keyed", status.GetStatefulRevision(), taskstatus.CauseSnapshotState
 		}
-		if !mayRevert && revision >= current.GetCodeRevision(stageIndex) || strings.Contains(status.GetReason(), stateReason) {
+		if !mayRevert && revision >= current.GetCodeRevision(stageIndex) || taskstatus.DecodeCause(status.GetCause(), status.GetReason()) == cause {
 			return errcode.New(errcode.InvalidSpec, "stage %q: the code of partition %d would change from %s, which cannot use its state; to run without "+
 				"that state, give the stage another name and pass --discard-state %[1]s", stage.GetName(), partition, change)
 		}
@@ -141,7 +140,7 @@ func (s *server) listKeptStages(ctx context.Context, current *controlstate.Pipel
 			return nil, err
 		}
 		if !slices.ContainsFunc(table.rows[current.ID], func(row *overview.TaskRow) bool {
-			return row.GetStage() == stage.GetName() && (isFailed(row.GetState()) || row.GetState() == runner.StateUnplaced)
+			return row.GetStage() == stage.GetName() && (isFailed(taskstatus.State(row.GetState())) || taskstatus.State(row.GetState()) == taskstatus.Unplaced)
 		}) {
 			kept = append(kept, uint32(stageIndex))
 		}
@@ -149,8 +148,8 @@ func (s *server) listKeptStages(ctx context.Context, current *controlstate.Pipel
 	return kept, nil
 }
 
-func isFailed(state string) bool {
-	return state == runner.StateFailed || state == runner.StateReplayDiverged
+func isFailed(state taskstatus.State) bool {
+	return state == taskstatus.Failed || state == taskstatus.ReplayDiverged
 }
 
 // collectStatuses returns what the owner of each partition of a stage reports, or nil without a report.

@@ -10,7 +10,7 @@ import (
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/node/status/overview"
 	"furrow.example/furrow/internal/node/status/query/querypb"
 	"furrow.example/furrow/internal/platform"
@@ -58,9 +58,9 @@ func TestUpdateIsRetryableWhileAnOwnerDoesNotAnswer(t *testing.T) {
 // After a restart of its replicas, a task is data_unavailable for some seconds before it resumes by itself.
 func TestUpdateIsRetryableWhileALogIsUnavailable(t *testing.T) {
 	owned := &controlstate.Task{Owner: ident.Member{Name: "n1"}}
-	for state, isRetryable := range map[string]bool{runner.StateDataUnavailable: true, runner.StateFailed: false} {
-		require.Equal(t, isRetryable, isFailingOver(owned, &querypb.TaskStatus{State: state}), state)
-		row := overview.TaskRow{TaskStatus: &furrowv1.TaskStatus{State: state}}
+	for state, isRetryable := range map[taskstatus.State]bool{taskstatus.DataUnavailable: true, taskstatus.Failed: false} {
+		require.Equal(t, isRetryable, isFailingOver(owned, &querypb.TaskStatus{State: string(state)}), state)
+		row := overview.TaskRow{TaskStatus: &furrowv1.TaskStatus{State: string(state)}}
 		require.Equal(t, isRetryable, row.IsFailingOver(), state)
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/node/status/health"
 	"furrow.example/furrow/internal/node/status/overview"
 	"furrow.example/furrow/internal/platform/eventloop"
@@ -107,9 +107,9 @@ func (c *nodeCollector) collectCluster(samples *sampleList) {
 }
 
 func collectTasks(samples *sampleList, statuses []health.TaskStatus) {
-	stateCounts := map[string]float64{
-		runner.StateRecovering: 0, runner.StateRunning: 0, runner.StatePaused: 0, runner.StateBlocked: 0,
-		runner.StateDataUnavailable: 0, runner.StateFailed: 0, runner.StateReplayDiverged: 0, runner.StateUnplaced: 0,
+	stateCounts := map[taskstatus.State]float64{
+		taskstatus.Recovering: 0, taskstatus.Running: 0, taskstatus.Paused: 0, taskstatus.Blocked: 0,
+		taskstatus.DataUnavailable: 0, taskstatus.Failed: 0, taskstatus.ReplayDiverged: 0, taskstatus.Unplaced: 0,
 	}
 	var underReplicatedCount, backlogCount float64
 	for _, status := range statuses {
@@ -120,7 +120,7 @@ func collectTasks(samples *sampleList, statuses []health.TaskStatus) {
 		}
 	}
 	for state, count := range stateCounts {
-		samples.addGauge("furrow_tasks", "Tasks that this node owns.", count, prometheus.Labels{"state": state})
+		samples.addGauge("furrow_tasks", "Tasks that this node owns.", count, prometheus.Labels{"state": string(state)})
 	}
 	samples.addGauge("furrow_under_replicated_tasks", "Tasks of this node with data on fewer than three live nodes.", underReplicatedCount, nil)
 	samples.addGauge("furrow_backlog_messages", "Messages that wait for the tasks of this node.", backlogCount, nil)

@@ -10,7 +10,7 @@ import (
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/testing/simulator"
 )
 
@@ -70,7 +70,7 @@ func TestStatusReportsAMessageThatExceedsTheDisk(t *testing.T) {
 	c := startChain(t, 1, 3)
 	c.setDiskCapacity(1 << 20)
 	c.publish(1, 1<<20)
-	c.waitUntil("the source is blocked", func() bool { return c.GetTaskStatus(c.source).State == runner.StateBlocked })
+	c.waitUntil("the source is blocked", func() bool { return c.GetTaskStatus(c.source).State == taskstatus.Blocked })
 	require.Regexp(t, `requires \d{7} free bytes: \d+ of 1048576 are free`, c.GetTaskStatus(c.source).Reason)
 
 	c.setDiskCapacity(8 << 20)
@@ -83,7 +83,7 @@ func TestStatusReportsEntriesThatAFollowerCannotStore(t *testing.T) {
 	c.publish(1, 2<<20)
 	c.World.RunUntil(simulator.SettleTimeout, func() bool { return c.GetTaskStatus(c.source).InputCount == uint64(len(c.published)) })
 	c.setDiskCapacity(1 << 20)
-	c.waitUntil("the source is blocked", func() bool { return c.GetTaskStatus(c.source).State == runner.StateBlocked })
+	c.waitUntil("the source is blocked", func() bool { return c.GetTaskStatus(c.source).State == taskstatus.Blocked })
 	require.Regexp(t, `too full for the \d+ uncommitted bytes`, c.GetTaskStatus(c.source).Reason)
 
 	c.setDiskCapacity(16 << 20)

@@ -9,7 +9,7 @@ import (
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
 )
@@ -110,8 +110,8 @@ func (t *trial) hasExplicitError() bool {
 	}
 	for _, active := range t.cluster.ListActiveNodes() {
 		for _, status := range active.Runner.ListStatuses() {
-			if status.Task.Pipeline() == t.pipeline.ID && (status.State == runner.StateDataUnavailable || status.State == runner.StateBlocked) {
-				t.counts["explicit error: "+status.State]++
+			if status.Task.Pipeline() == t.pipeline.ID && (status.State == taskstatus.DataUnavailable || status.State == taskstatus.Blocked) {
+				t.counts["explicit error: "+string(status.State)]++
 				return true
 			}
 		}

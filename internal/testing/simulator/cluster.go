@@ -18,7 +18,7 @@ import (
 	"furrow.example/furrow/internal/node"
 	"furrow.example/furrow/internal/node/controlplane/control"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
 	"furrow.example/furrow/internal/platform/sim/mesh"
@@ -249,7 +249,7 @@ func (c *Cluster) GetPipeline(id ident.PipelineID) (newest *controlstate.Pipelin
 }
 
 // GetTaskStatus returns what the task's owner reports. It is the zero value if the owner does not run the task.
-func (c *Cluster) GetTaskStatus(id ident.TaskID) runner.TaskStatus {
+func (c *Cluster) GetTaskStatus(id ident.TaskID) taskstatus.Status {
 	if record := c.GetTask(id); record != nil && c.isActiveMember(record.Owner) {
 		for _, status := range c.nodes[record.Owner.Name].Runner.ListStatuses() {
 			if status.Task == id && status.Epoch == record.Epoch {
@@ -257,7 +257,7 @@ func (c *Cluster) GetTaskStatus(id ident.TaskID) runner.TaskStatus {
 			}
 		}
 	}
-	return runner.TaskStatus{}
+	return taskstatus.Status{}
 }
 
 func (c *Cluster) isActiveMember(member ident.Member) bool {

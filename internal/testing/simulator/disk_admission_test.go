@@ -12,7 +12,7 @@ import (
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/testing/simulator"
 	"furrow.example/furrow/task"
 )
@@ -110,7 +110,7 @@ func TestStepThatExceedsTheDiskTakesNoSpace(t *testing.T) {
 	c := startSmallDisks(t, 1, "- {name: repeater, inputs: [source], handler: repeat}")
 	unrelated, repeater := addChain(t, c.Cluster, "unrelated"), ident.NewTaskID(c.pipeline.ID, 1, 0)
 	c.publish(1, largeMessageBytes)
-	c.waitUntil("the repeater is blocked", func() bool { return c.GetTaskStatus(repeater).State == runner.StateBlocked })
+	c.waitUntil("the repeater is blocked", func() bool { return c.GetTaskStatus(repeater).State == taskstatus.Blocked })
 	unrelated.requireThroughput(10_000)
 	require.Regexp(t, `requires 8\d{6} free bytes`, c.GetTaskStatus(repeater).Reason)
 
@@ -158,7 +158,7 @@ func TestDiskThatFillsDuringAStepRestartsNoTask(t *testing.T) {
 	instanceCount, fillsDisks = 0, true
 	c.publish(1, 0)
 	c.World.RunFor(30 * time.Second)
-	require.Equal(t, runner.StateBlocked, c.GetTaskStatus(id).State)
+	require.Equal(t, taskstatus.Blocked, c.GetTaskStatus(id).State)
 	fillsDisks = false
 	c.setDiskCapacity(admissionDiskBytes)
 	c.requireDelivery()

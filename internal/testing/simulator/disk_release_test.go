@@ -13,7 +13,7 @@ import (
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/testing/knownbug"
 	"furrow.example/furrow/internal/testing/simulator"
@@ -185,7 +185,7 @@ func TestPollingConsumerAppendsNoEntries(t *testing.T) {
 	t.Parallel()
 	c := addPipeline(t, startSharedDisks(t, 1), "failed", "- {name: sink, inputs: [source], handler: store, max_attempts: 1}")
 	c.publishToKeys(1, "fail")
-	c.waitUntil("the task has failed", func() bool { return c.GetTaskStatus(c.sink).State == runner.StateFailed })
+	c.waitUntil("the task has failed", func() bool { return c.GetTaskStatus(c.sink).State == taskstatus.Failed })
 	for range 200 {
 		var subscription *gateway.Subscription
 		require.NoError(t, c.Await(func(done func(error)) {
@@ -284,7 +284,7 @@ func TestKeyedStateThatOutgrowsTheDiskBlocksOnlyItsPipeline(t *testing.T) {
 	c.startConsumer()
 	c.publishToKeys(2*admissionDiskBytes/valueBytes, fmt.Sprint(valueBytes))
 	c.World.RunFor(2 * time.Minute)
-	require.Equal(t, runner.StateBlocked, c.GetTaskStatus(c.sink).State)
+	require.Equal(t, taskstatus.Blocked, c.GetTaskStatus(c.sink).State)
 	require.Less(t, c.measureLiveBytes(), int64(admissionDiskBytes*31/32))
 	unrelated.requireDelivery()
 	c.setDiskCapacity(1 << 30)

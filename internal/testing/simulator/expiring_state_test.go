@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/testing/simulator"
 	"furrow.example/furrow/task"
 )
@@ -43,7 +43,7 @@ func requireExpiryOnFullDisks(t *testing.T, laterPayload string) {
 		c.producer.Publish(fmt.Sprint("later", index), []byte(laterPayload))
 		c.World.RunFor(time.Second)
 	}
-	c.waitUntil("the task is blocked", func() bool { return c.GetTaskStatus(c.sink).State == runner.StateBlocked })
+	c.waitUntil("the task is blocked", func() bool { return c.GetTaskStatus(c.sink).State == taskstatus.Blocked })
 	c.World.RunFor(expiry)
 	c.waitForResults(len(c.published))
 	c.requireDelivery()

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/testing/simulator"
 )
 
@@ -32,7 +32,7 @@ func TestSlowVotersRecoverFromADropout(t *testing.T) {
 	startTime := world.Now()
 	require.NoError(t, cluster.WaitUntil(func() error {
 		for _, id := range simulator.ListTasks(pipeline, 0) {
-			if isAbsent[cluster.GetTask(id).Owner.Name] || cluster.GetTaskStatus(id).State != runner.StateRunning {
+			if isAbsent[cluster.GetTask(id).Owner.Name] || cluster.GetTaskStatus(id).State != taskstatus.Running {
 				return fmt.Errorf("task %s has not failed over", id)
 			}
 		}

@@ -13,7 +13,7 @@ import (
 	"furrow.example/furrow/internal/node/controlplane/control"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
 )
@@ -50,7 +50,7 @@ func (c *chain) crashVoters(crashesAll bool) {
 // findRunningNode returns the node that runs a task, whatever the control state says.
 func (c *chain) findRunningNode(id ident.TaskID) string {
 	for _, active := range c.ListActiveNodes() {
-		if slices.ContainsFunc(active.Runner.ListStatuses(), func(status runner.TaskStatus) bool { return status.Task == id }) {
+		if slices.ContainsFunc(active.Runner.ListStatuses(), func(status taskstatus.Status) bool { return status.Task == id }) {
 			return active.Env.Self.Name
 		}
 	}
@@ -230,7 +230,7 @@ func TestForcedRecoveryResumesWithAFollowerThatNoSurvivingWitnessNames(t *testin
 	c.World.RunFor(time.Second)
 	c.forceRecovery()
 	c.World.Intercept = nil
-	c.waitUntil("the source runs", func() bool { return c.GetTaskStatus(c.source).State == runner.StateRunning })
+	c.waitUntil("the source runs", func() bool { return c.GetTaskStatus(c.source).State == taskstatus.Running })
 	require.EqualValues(t, len(c.published), c.GetTaskStatus(c.source).InputCount)
 }
 
@@ -241,7 +241,7 @@ func TestForcedRecoveryWithAQuorumResumesATaskThatLostItsWitnesses(t *testing.T)
 	witnesses := c.listExpendable(listNames(c.GetTask(c.source).Witnesses.Members))
 	learners := excludeNames(witnesses, voters...)
 	c.crashNodes(append(slices.Concat(learners, excludeNames(witnesses, learners...))[:6], c.getOwner(c.source))...)
-	c.waitUntil("the task is unavailable", func() bool { return c.GetTaskStatus(c.source).State == runner.StateDataUnavailable })
+	c.waitUntil("the task is unavailable", func() bool { return c.GetTaskStatus(c.source).State == taskstatus.DataUnavailable })
 	require.Contains(t, c.forceRecovery(), "chain/source/0")
 	c.requireDelivery()
 }
@@ -253,7 +253,7 @@ func TestForcedRecoveryNeverRestartsALostLogEmpty(t *testing.T) {
 	c.crashNodes(append(excludeNames(c.listNodes(), replicas...)[:2], replicas...)...)
 	c.forceRecovery()
 	c.World.RunFor(20 * time.Second)
-	require.Equal(t, runner.StateDataUnavailable, c.GetTaskStatus(c.source).State)
+	require.Equal(t, taskstatus.DataUnavailable, c.GetTaskStatus(c.source).State)
 
 	c.startNodes(c.listNodes()...)
 	c.requireDelivery()

@@ -16,7 +16,7 @@ import (
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
 	"furrow.example/furrow/internal/testing/simulator"
@@ -241,7 +241,7 @@ func TestRescaleMovesTheBacklogOfAFailedTask(t *testing.T) {
 	f.publishFor(3 * time.Second)
 	require.NoError(t, f.WaitUntil(func() error {
 		for _, id := range simulator.ListTasks(f.pipeline, 1) {
-			if status := f.GetTaskStatus(id); status.State == runner.StateFailed && status.BacklogCount > 0 {
+			if status := f.GetTaskStatus(id); status.State == taskstatus.Failed && status.BacklogCount > 0 {
 				return nil
 			}
 		}

@@ -9,7 +9,7 @@ import (
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/testing/simulator"
 )
 
@@ -39,7 +39,7 @@ func requireFullDisksSurviveRestart(t *testing.T, flooded *chain) {
 	flooded.consumer.IsStalled = true
 	flooded.publish(400, 30_000)
 	flooded.waitUntil("the producer is refused", func() bool { return errcode.Of(flooded.producer.LastError) == errcode.Backpressure })
-	require.Equal(t, runner.StateBlocked, flooded.GetTaskStatus(flooded.sink).State)
+	require.Equal(t, taskstatus.Blocked, flooded.GetTaskStatus(flooded.sink).State)
 	unrelated.requireDelivery()
 
 	flooded.crashNodes(flooded.listNodes()...)

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/platform/sim"
 )
 
@@ -57,7 +57,7 @@ func TestRolledBackReplicasWaitForTheAbsentIntactOne(t *testing.T) {
 	c.World.Isolate(replicas[2])
 	c.World.RunFor(3 * time.Minute) // The absent node is removed meanwhile.
 	status := c.GetTaskStatus(c.source)
-	require.Equal(t, runner.StateDataUnavailable, status.State)
+	require.Equal(t, taskstatus.DataUnavailable, status.State)
 	require.Contains(t, status.Reason, "known to be intact", "P6: the log was adopted from a rolled-back disk")
 
 	c.World.Heal()

@@ -10,7 +10,7 @@ import (
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 )
 
 // undoDeletion runs deleteTasks through a node while the survivors are off, and recovers the cluster on the survivors.
@@ -55,7 +55,7 @@ func TestTaskWithADeletedLogStopsAfterAForcedRecovery(t *testing.T) {
 			c.undoDeletion(excludeNames(c.listNodes(), replicas...)[:3], test.deleteTasks)
 			for _, index := range test.deletedStageIndexes {
 				status := c.GetTaskStatus(ident.NewTaskID(c.pipeline.ID, index, 0))
-				require.Equal(t, runner.StateDataUnavailable, status.State, status.Reason)
+				require.Equal(t, taskstatus.DataUnavailable, status.State, status.Reason)
 				require.Contains(t, status.Reason, "deleted")
 			}
 		})

@@ -12,7 +12,7 @@ import (
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/testing/knownbug"
 	"furrow.example/furrow/internal/testing/simulator"
 )
@@ -110,7 +110,7 @@ func TestTaskStopsWhenAnotherUpdateReplacesAnUndoneRescale(t *testing.T) {
 		require.Contains(t, c.GetTaskStatus(c.source).Reason, `sends to "sink" with parallelism 3`)
 		c.updateThrough(survivor, formatScaledChain(1, parallelism))
 		require.Empty(t, c.consumeSinks())
-		require.Equal(t, runner.StateDataUnavailable, c.GetTaskStatus(c.source).State)
+		require.Equal(t, taskstatus.DataUnavailable, c.GetTaskStatus(c.source).State)
 
 		c.updateThrough(survivor, formatScaledChain(1, 3))
 		owner := c.getOwner(c.source)
@@ -127,7 +127,7 @@ func TestOtherCodeDoesNotReplayTheStepsOfAnUndoneUpdate(t *testing.T) {
 	c, survivor := startChainWithUndoneUpdate(t, formatCountingSource("original"), formatCountingSource("undone"))
 	c.updateThrough(survivor, formatCountingSource("other"))
 	c.World.RunFor(30 * time.Second)
-	require.Equal(t, runner.StateFailed, c.GetTaskStatus(c.source).State)
+	require.Equal(t, taskstatus.Failed, c.GetTaskStatus(c.source).State)
 	require.Contains(t, c.GetTaskStatus(c.source).Reason, "revision 2 now has other code")
 
 	c.updateThrough(survivor, formatCountingSource("undone"))
@@ -158,7 +158,7 @@ func TestTaskChecksEachOfTwoUndoneRescales(t *testing.T) {
 			require.ElementsMatch(t, c.published, payloads)
 		} else {
 			require.Empty(t, payloads)
-			require.Equal(t, runner.StateDataUnavailable, c.GetTaskStatus(c.source).State)
+			require.Equal(t, taskstatus.DataUnavailable, c.GetTaskStatus(c.source).State)
 		}
 	}
 }
@@ -210,5 +210,5 @@ func TestUndoneAdditionOfAStageCanBeRepeatedAfterATrim(t *testing.T) {
 	c.World.RunFor(30 * time.Second)
 	status := c.GetTaskStatus(tail)
 	t.Log(status.State, status.Reason)
-	knownbug.ExpectFailure(t, "HANG-85", status.State == runner.StateRunning && status.InputCount > 0)
+	knownbug.ExpectFailure(t, "HANG-85", status.State == taskstatus.Running && status.InputCount > 0)
 }

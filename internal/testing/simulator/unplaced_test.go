@@ -12,7 +12,7 @@ import (
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/testing/simulator"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -109,13 +109,13 @@ func TestUnplacedTaskRunsOnTheOwnerOfItsLogWhenThatHasCapacity(t *testing.T) {
 }
 
 // findStatus returns the status of the source on any node that runs it or keeps its log, whatever the control state says.
-func (c *chain) findStatus() runner.TaskStatus {
+func (c *chain) findStatus() taskstatus.Status {
 	for _, active := range c.ListActiveNodes() {
 		if statuses := active.Runner.ListStatuses(); len(statuses) > 0 {
 			return statuses[0]
 		}
 	}
-	return runner.TaskStatus{}
+	return taskstatus.Status{}
 }
 
 func TestUnplacedTaskIsRepairedAndReturnsToItsOwnerWithoutAQuorum(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/ingress"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 )
 
@@ -71,16 +71,16 @@ func TestProducerLimitRefusesOnlyNewNames(t *testing.T) {
 		require.True(t, f.World.RunUntil(time.Minute, func() bool { return completedCount == len(names) }))
 	}
 	var names []string
-	for index := range runner.MaxProducers {
+	for index := range ingress.MaxProducers {
 		names = append(names, fmt.Sprint("camera-", index))
 	}
 	publishOnce(names...)
-	require.Equal(t, map[errcode.Code]int{"": runner.MaxProducers - 1, errcode.Conflict: 1}, countByCode)
+	require.Equal(t, map[errcode.Code]int{"": ingress.MaxProducers - 1, errcode.Conflict: 1}, countByCode)
 
 	f.crashOwner()
-	require.Len(t, f.listProducers(t), runner.MaxProducers)
+	require.Len(t, f.listProducers(t), ingress.MaxProducers)
 	require.NoError(t, f.publish(1, nil, "a", "b"))
-	require.EqualValues(t, runner.MaxProducers+1, f.GetTaskStatus(f.task).InputCount)
+	require.EqualValues(t, ingress.MaxProducers+1, f.GetTaskStatus(f.task).InputCount)
 
 	f.gateway.ForgetProducer(f.task, names[0])
 	require.Equal(t, 1, f.deleteProducers(t, names[1]))

@@ -58,6 +58,8 @@ type Status struct {
 	IsUnderReplicated bool
 	// IsWaitingForDisk means that appended entries cannot commit until the disk of a follower has space for them.
 	IsWaitingForDisk bool
+	// IsDeleted means that Code is DataUnavailable, and that the return of no node can change that.
+	IsDeleted bool
 }
 
 // Control is the part of the control plane that logs use.

@@ -12,15 +12,13 @@ import (
 	"furrow.example/furrow/internal/node/dataplane/replog/witness"
 )
 
-// NewPipelineAdvice ends the reason of a task that the return of no node can resume.
-const NewPipelineAdvice = "submit a new pipeline"
-
 // Status returns the state of the log, and why it makes no progress if that is so.
 func (l *Log) Status() Status {
 	status := Status{Phase: l.formatPhase(), Replicas: l.listReplicaNames()}
 	status.IsUnderReplicated = l.isUnderReplicated() || l.isReplacingLostWitness() || l.mayGainDrainingWitness() || l.hasDamagedReplica()
 	if l.phase != phaseClosed {
 		status.Code, status.Reason = l.explainStall()
+		status.IsDeleted = status.Code == errcode.DataUnavailable && l.isDeletedByAllReplicas()
 		status.IsWaitingForDisk = l.findFollowerWithoutSpace() != ""
 	}
 	return status
@@ -56,9 +54,9 @@ func (l *Log) explainStall() (code errcode.Code, reason string) {
 	}
 	if l.phase == phaseAdopting && l.isWaitingForReplica() {
 		replicas := l.layout.LastSegment().Replicas
-		if !slices.ContainsFunc(l.failover.replies[:], func(reply *fencedReplica) bool { return !l.hasDeletedLog(reply) }) {
+		if l.isDeletedByAllReplicas() {
 			return errcode.DataUnavailable, fmt.Sprintf(
-				"the replicas %s have deleted the log, and a forced recovery has undone the task's deletion; %s", joinNames(replicas[:]), NewPipelineAdvice)
+				"the replicas %s have deleted the log, and a forced recovery has undone the task's deletion", joinNames(replicas[:]))
 		}
 		return errcode.DataUnavailable, fmt.Sprintf(
 			"the entries after index %d are stored on %s; one whose disk is known to be intact must be reachable",
@@ -87,6 +85,10 @@ func (l *Log) explainStall() (code errcode.Code, reason string) {
 			"the disk of node %s is too full for this log, which retains %d bytes", space.QuotaNode, l.RetainedBytes())
 	}
 	return "", ""
+}
+
+func (l *Log) isDeletedByAllReplicas() bool {
+	return l.phase == phaseAdopting && !slices.ContainsFunc(l.failover.replies[:], func(reply *fencedReplica) bool { return !l.hasDeletedLog(reply) })
 }
 
 // findFollowerWithoutSpace returns the name of a follower whose disk cannot take the uncommitted entries, or "".

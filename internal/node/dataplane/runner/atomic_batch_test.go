@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
 	"furrow.example/furrow/task"
@@ -58,7 +58,7 @@ func checkFailoverWithinABatch(t *testing.T, outputBytes, maxWriteCount int) {
 		require.Greater(t, sentCount, writeCount)
 		f.World.Intercept, zoneOffset = nil, 1000
 		f.failOver(f.middle)
-		if f.GetTaskStatus(f.middle).State == runner.StateReplayDiverged {
+		if f.GetTaskStatus(f.middle).State == taskstatus.ReplayDiverged {
 			continue
 		}
 

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/internal/execution/executor"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/testing/simulator"
 	"furrow.example/furrow/task"
@@ -59,6 +59,6 @@ func TestRescaledSourcePassesOnItsCodeKind(t *testing.T) {
 	f.updatePipeline("{name: single, stages: [{name: source, handler: stateful, parallelism: 3}]}")
 	f.World.RunFor(time.Second)
 	for _, id := range simulator.ListTasks(f.GetPipeline(f.pipeline.ID), 1) {
-		require.Contains(t, f.waitForState(id, runner.StateFailed).Reason, "between keyed and stateful code")
+		require.Contains(t, f.waitForState(id, taskstatus.Failed).Reason, "between keyed and stateful code")
 	}
 }

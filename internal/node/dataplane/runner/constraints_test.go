@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 )
 
 func TestOwnerWithoutTheLabelsOfAnUpdateRunsNoStep(t *testing.T) {
@@ -20,7 +20,7 @@ func TestOwnerWithoutTheLabelsOfAnUpdateRunsNoStep(t *testing.T) {
 		f.publish(5, 0)
 		f.World.RunFor(10 * time.Second)
 		require.Len(t, f.consumer.Results, 5, settings)
-		require.Contains(t, f.waitForState(f.middle, runner.StateUnplaced).Reason, "name=n10")
+		require.Contains(t, f.waitForState(f.middle, taskstatus.Unplaced).Reason, "name=n10")
 
 		f.AddNode()
 		f.requireResults()

@@ -9,8 +9,8 @@ import (
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
-	"furrow.example/furrow/internal/node/dataplane/runner"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 )
 
 func TestProducerExposesLostEntriesAfterADeletion(t *testing.T) {
@@ -34,5 +34,5 @@ func TestProducerExposesLostEntriesAfterADeletion(t *testing.T) {
 	f.rollBackReplicas(id, func() { require.NoError(t, publish(2)) })
 	require.NoError(t, f.WaitUntilHealthy())
 	require.Equal(t, errcode.DataUnavailable, errcode.Of(publish(3)))
-	require.Contains(t, f.waitForState(id, runner.StateDataUnavailable).Reason, "acknowledged sequence 2")
+	require.Contains(t, f.waitForState(id, taskstatus.DataUnavailable).Reason, "acknowledged sequence 2")
 }

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/testing/simulator"
 	"furrow.example/furrow/task"
 )
@@ -134,7 +134,7 @@ func TestStateThatDependsOnMapOrderStopsTheTask(t *testing.T) {
 			}))
 			f.publishBeforeFailover(test.hasHotStandby)
 			f.failOver(f.middle)
-			require.Contains(t, f.waitForState(f.middle, runner.StateReplayDiverged).Reason, "reached another state")
+			require.Contains(t, f.waitForState(f.middle, taskstatus.ReplayDiverged).Reason, "reached another state")
 		})
 	}
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/task"
 )
 
@@ -41,7 +41,7 @@ func TestUpdateToEveryStepAcceptsOnlyAReportedDivergence(t *testing.T) {
 	f := startNondeterministicSum(t, 2)
 	f.getOwner(f.middle).Crash()
 	f.updateChain(1, "handler: tested, checkpoint: every_step")
-	require.Contains(t, f.waitForState(f.middle, runner.StateReplayDiverged).Reason, "replays_revision: 1")
+	require.Contains(t, f.waitForState(f.middle, taskstatus.ReplayDiverged).Reason, "replays_revision: 1")
 	f.updateChain(2, "handler: tested, checkpoint: every_step, replays_revision: 1")
 	f.publish(1, 0)
 	f.waitForResultCount(4)

@@ -12,7 +12,7 @@ import (
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/task"
 )
 
@@ -70,7 +70,7 @@ func TestDivergedReplayStopsUntilEveryStepIsCheckpointed(t *testing.T) {
 	f.publish(3, 0)
 	f.requireResults()
 	f.failOver(f.middle)
-	status := f.waitForState(f.middle, runner.StateReplayDiverged)
+	status := f.waitForState(f.middle, taskstatus.ReplayDiverged)
 	require.Contains(t, status.Reason, "emitted 2 outputs, expected 1")
 	require.Contains(t, status.Reason, "checkpoint: every_step")
 
@@ -111,7 +111,7 @@ func TestPausedPipelineRefusesPublishesUntilResumed(t *testing.T) {
 	t.Parallel()
 	f := startChain(t, 5, "handler: number")
 	f.execute(controlstate.SetPaused{ID: f.pipeline.ID, IsPaused: true})
-	f.waitForState(f.source, runner.StatePaused)
+	f.waitForState(f.source, taskstatus.Paused)
 	f.publish(1, 0)
 	err := f.Await(func(done func(error)) {
 		f.DrawActiveNode().Gateway.Publish(f.source, "producer", 1, nil, []gateway.Message{{Key: "key", Payload: f.published[0]}},

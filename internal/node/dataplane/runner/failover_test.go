@@ -13,7 +13,7 @@ import (
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
 	"furrow.example/furrow/task"
@@ -67,7 +67,7 @@ func TestReplayNeedsNoDeliveryAfterTheVerdict(t *testing.T) {
 			return nil
 		}
 		f.failOver(f.middle)
-		f.waitForState(f.middle, runner.StateRunning)
+		f.waitForState(f.middle, taskstatus.Running)
 		require.GreaterOrEqual(t, f.replayCount, 100)
 
 		f.World.Intercept = nil
@@ -123,7 +123,7 @@ func TestProducerExposesLostEntries(t *testing.T) {
 	f.rollBackReplicas(id, func() { require.NoError(t, publish(2)) })
 	require.NoError(t, f.WaitUntilHealthy())
 	require.Equal(t, errcode.DataUnavailable, errcode.Of(publish(3)))
-	require.Contains(t, f.waitForState(id, runner.StateDataUnavailable).Reason, "acknowledged sequence 2")
+	require.Contains(t, f.waitForState(id, taskstatus.DataUnavailable).Reason, "acknowledged sequence 2")
 }
 
 func TestSubscriberExposesReplacedEntries(t *testing.T) {
@@ -144,7 +144,7 @@ func TestSubscriberExposesReplacedEntries(t *testing.T) {
 	f.waitUntil("the subscription fails", func() bool { return lastError != nil })
 	require.Equal(t, errcode.DataUnavailable, errcode.Of(lastError))
 	require.Len(t, received, 3)
-	f.waitForState(f.sink, runner.StateDataUnavailable)
+	f.waitForState(f.sink, taskstatus.DataUnavailable)
 }
 
 func TestFleetRestartKeepsRolesAndReplaysLocalInputs(t *testing.T) {
@@ -175,7 +175,7 @@ func countPayloadBytesOfReplayAfterRestart(t *testing.T, seed uint64) (payloadBy
 		host.Start()
 	}
 	f.waitUntil("the inputs are replayed", func() bool { return f.replayCount > previousReplayCount })
-	f.waitForState(f.middle, runner.StateRunning)
+	f.waitForState(f.middle, taskstatus.Running)
 	require.Equal(t, owner, f.getOwner(f.middle).Name)
 	require.Equal(t, standby, f.GetTask(f.middle).Standby)
 	return payloadBytes

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/internal/node/dataplane/gateway"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/task"
 )
 
@@ -33,5 +33,5 @@ func TestLongErrorOfAStartIsTruncated(t *testing.T) {
 	f := startChain(t, 2, "handler: identity")
 	f.launchError = errors.New(strings.Repeat("x", 1<<20))
 	f.updateChain(1, "handler: number")
-	require.Less(t, len(f.waitForState(f.middle, runner.StateFailed).Reason), 16<<10)
+	require.Less(t, len(f.waitForState(f.middle, taskstatus.Failed).Reason), 16<<10)
 }

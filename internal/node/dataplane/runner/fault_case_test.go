@@ -10,7 +10,7 @@ import (
 
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
 	"furrow.example/furrow/task"
@@ -174,11 +174,11 @@ func TestFaultCase18AttemptCountSurvivesMigration(t *testing.T) {
 	f.World.RunFor(400 * time.Millisecond) // Half of the backoff.
 	f.failOver(f.middle)
 
-	status := f.waitForState(f.middle, runner.StateFailed)
+	status := f.waitForState(f.middle, taskstatus.Failed)
 	require.Contains(t, status.Reason, attemptedIDs[0])
 	require.Contains(t, status.Reason, "unreadable image")
 	f.failOver(f.middle)
-	require.Equal(t, status.Reason, f.waitForState(f.middle, runner.StateFailed).Reason)
+	require.Equal(t, status.Reason, f.waitForState(f.middle, taskstatus.Failed).Reason)
 	require.Equal(t, slices.Repeat(attemptedIDs[:1], 6), attemptedIDs)
 	require.Len(t, f.consumer.Results, 2)
 

@@ -16,7 +16,7 @@ import (
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
 	"furrow.example/furrow/internal/testing/simulator"
@@ -127,9 +127,9 @@ func (f *fixture) waitUntil(description string, condition func() bool) {
 	require.NoError(f.t, err, f.DescribeTasks(f.pipeline))
 }
 
-func (f *fixture) waitForState(id ident.TaskID, state string) runner.TaskStatus {
+func (f *fixture) waitForState(id ident.TaskID, state taskstatus.State) taskstatus.Status {
 	f.t.Helper()
-	f.waitUntil("the task is "+state, func() bool { return f.GetTaskStatus(id).State == state })
+	f.waitUntil("the task is "+string(state), func() bool { return f.GetTaskStatus(id).State == state })
 	return f.GetTaskStatus(id)
 }
 

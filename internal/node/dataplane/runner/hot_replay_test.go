@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
 	"furrow.example/furrow/internal/testing/simulator"
@@ -50,7 +50,7 @@ func TestHotStandbyReplaysEachStepOnceAcrossCheckpointsAndTheTakeover(t *testing
 	epoch := f.GetTask(f.middle).Epoch
 	f.getOwner(f.middle).Crash()
 	f.waitUntil("the task has moved", func() bool { return f.GetTaskStatus(f.middle).Epoch > epoch })
-	f.waitForState(f.middle, runner.StateRunning)
+	f.waitForState(f.middle, taskstatus.Running)
 	require.Equal(t, 500, f.replayCount)
 	f.publish(1, 0)
 	f.requireResults()
@@ -186,7 +186,7 @@ func TestNewStandbyOfALongReplayGetsAFreshSnapshotInsteadOfARepair(t *testing.T)
 	f.getOwner(f.middle).Crash()
 	f.publishUntil("the log is repaired", 0, func() bool {
 		status := f.GetTaskStatus(f.middle)
-		return events["hot standby promoted"] > 0 && status.State == runner.StateRunning && !status.IsUnderReplicated && events["standby is hot"] > 0
+		return events["hot standby promoted"] > 0 && status.State == taskstatus.Running && !status.IsUnderReplicated && events["standby is hot"] > 0
 	})
 	require.Less(t, f.World.Now()-faultTime, 9*time.Second)
 	require.Less(t, f.GetTaskStatus(f.middle).RetainedBytes, int64(stateBytes+256<<10), "the log retains the previous checkpoint")

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/task"
 )
 
@@ -54,7 +54,7 @@ func TestDivergenceInABatchWithoutItsLastStepIsDetected(t *testing.T) {
 	f.waitForResultCount(23)
 	zoneOffset = 2
 	f.failOver(f.middle)
-	require.Equal(t, runner.StateReplayDiverged, f.GetTaskStatus(f.middle).State)
+	require.Equal(t, taskstatus.ReplayDiverged, f.GetTaskStatus(f.middle).State)
 }
 
 func TestFailedStepRepeatsNoFirstRunOfADeterministicTask(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
 	"furrow.example/furrow/internal/testing/simulator"
@@ -134,7 +134,7 @@ func TestFatalFactoryEndsNoNodeFromTheThirdOwnerOn(t *testing.T) {
 		if !f.pipeline.Spec.Stages[1].Standby {
 			require.Len(t, crashEpochs, 2)
 		}
-		require.Equal(t, runner.StateRunning, f.GetTaskStatus(f.middle).State, settings)
+		require.Equal(t, taskstatus.Running, f.GetTaskStatus(f.middle).State, settings)
 	}
 }
 

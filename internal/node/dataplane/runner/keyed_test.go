@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
 	"furrow.example/furrow/task"
@@ -109,7 +109,7 @@ func TestUpdateBetweenKeyedAndOtherCodeKeepsTheState(t *testing.T) {
 		f.publish(10, 0)
 		f.requireResults()
 		f.updateChain(1, "handler: "+handlers[1])
-		require.Contains(t, f.waitForState(f.middle, runner.StateFailed).Reason, "keyed, but the task has")
+		require.Contains(t, f.waitForState(f.middle, taskstatus.Failed).Reason, "keyed, but the task has")
 		f.updateChain(2, "handler: "+handlers[0])
 		f.World.RunFor(time.Second)
 		f.publish(10, 0)

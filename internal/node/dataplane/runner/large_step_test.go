@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/task"
 )
 
@@ -54,5 +54,5 @@ func TestStepAboveTheLimitFailsItsMessage(t *testing.T) {
 	t.Parallel()
 	f, _ := startTilingChain(t, 450, 300_000)
 	f.publish(1, 0)
-	require.Contains(t, f.waitForState(f.middle, runner.StateFailed).Reason, "step of 135000000 bytes exceeds the limit of 134217728")
+	require.Contains(t, f.waitForState(f.middle, taskstatus.Failed).Reason, "step of 135000000 bytes exceeds the limit of 134217728")
 }

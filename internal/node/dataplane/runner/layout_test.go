@@ -9,7 +9,7 @@ import (
 
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/task"
 )
 
@@ -42,7 +42,7 @@ func TestAddingAFailedStageAgainCorrectsItsBacklog(t *testing.T) {
 	f.World.RunFor(time.Second)
 	f.producer.Publish("key", []byte("direct"))
 	f.World.RunFor(time.Second)
-	f.waitForState(f.middle, runner.StateFailed)
+	f.waitForState(f.middle, taskstatus.Failed)
 	require.Empty(t, f.consumer.Results)
 
 	f.updateChain(2, "handler: number")

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/retention"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/platform"
 )
@@ -38,15 +39,9 @@ func (r *recoveryReporter) proposeChanges() {
 	var operations []controlstate.Operation
 	for _, task := range r.listTasks() {
 		r.scheduleReport()
-		record, found := state.Task(task.id)
-		if !found || !task.isLogOpen || task.writer == nil {
-			continue
-		}
-		if state.HasProtocol4() && task.writer.State().Output(steplog.DeadLetterEdge).Sequence > 0 && !task.router.graph.HasDeadLetters(task.id.StageIndex()) {
-			operations = append(operations, controlstate.ReportDeadLetters{Task: task.id})
-		}
-		if report := task.describeRecovery(record.GetRecovery()); !report.Equal(record.GetRecovery()) {
-			operations = append(operations, controlstate.SetRecovery{Task: task.id, Epoch: task.epoch, Recovery: report})
+		record, found := state.Task(task.ID)
+		if running, isRunning := task.phase.(*runningTask); found && isRunning && task.IsLogOpen {
+			operations = append(operations, running.listReports(record)...)
 		}
 	}
 	if len(operations) > 0 && !r.isProposing {
@@ -55,21 +50,32 @@ func (r *recoveryReporter) proposeChanges() {
 	}
 }
 
+// listReports returns the operations that correct what the control state says about the task of record.
+func (t *runningTask) listReports(record *controlstate.Task) (operations []controlstate.Operation) {
+	if t.Control.State().HasProtocol4() && t.appender.State().Output(steplog.DeadLetterEdge).Sequence > 0 && !t.Graph.HasDeadLetters(t.ID.StageIndex()) {
+		operations = append(operations, controlstate.ReportDeadLetters{Task: t.ID})
+	}
+	if report := t.describeRecovery(record.GetRecovery()); !report.Equal(record.GetRecovery()) {
+		operations = append(operations, controlstate.SetRecovery{Task: t.ID, Epoch: t.Epoch, Recovery: report})
+	}
+	return operations
+}
+
 // describeRecovery keeps each flag of recorded until the state has shrunk to half of its threshold.
-func (t *ownedTask) describeRecovery(recorded controlstate.Recovery) controlstate.Recovery {
+func (t *runningTask) describeRecovery(recorded controlstate.Recovery) controlstate.Recovery {
 	addHysteresis := func(byteCount int64, isSet bool) int64 {
 		if isSet {
 			return 2 * byteCount
 		}
 		return byteCount
 	}
-	snapshotBytes := t.checkpointer.checkpointBytes
+	snapshotBytes := t.retention.GetCheckpointBytes()
 	replaysSteps := recorded.NeedsHotStandby
-	if running := t.supervisor.instance; running != nil && running.isReady {
-		replaysSteps = !running.traits.IsStateless && !t.getStage().CheckpointEveryStep
+	if traits, isReady := t.code.IsInstanceReady(); isReady {
+		replaysSteps = !traits.IsStateless && !t.GetStage().CheckpointEveryStep
 	}
 	report := controlstate.Recovery{
-		NeedsHotStandby: replaysSteps && needsHotStandby(addHysteresis(snapshotBytes, recorded.NeedsHotStandby)),
+		NeedsHotStandby: replaysSteps && retention.NeedsHotStandby(addHysteresis(snapshotBytes, recorded.NeedsHotStandby)),
 		HasLargeState:   addHysteresis(snapshotBytes+t.keyed.CountLiveBytes(), recorded.HasLargeState) >= largeStateBytes,
 	}
 	if report.HasLargeState {

@@ -9,7 +9,7 @@ import (
 
 	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/model/ident"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/testing/simulator"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -73,7 +73,7 @@ func TestTaskThatStartsNowhereKeepsItsOwner(t *testing.T) {
 	f.World.RunFor(time.Minute)
 	require.Equal(t, settled.Version, f.GetTask(f.middle).Version, "the search has ended")
 	require.Equal(t, epoch, settled.Epoch)
-	require.Equal(t, runner.StateFailed, f.GetTaskStatus(f.middle).State)
+	require.Equal(t, taskstatus.Failed, f.GetTaskStatus(f.middle).State)
 
 	clear(isBroken)
 	f.publish(10, 0)

@@ -11,7 +11,7 @@ import (
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/testing/simulator"
 	"furrow.example/furrow/task"
 )
@@ -46,7 +46,7 @@ func TestFullDisksBlockThePublisherAndDrain(t *testing.T) {
 			f.World.RunFor(100 * time.Millisecond)
 		}
 		f.World.RunFor(20 * time.Second)
-		require.Contains(t, f.waitForState(f.sink, runner.StateBlocked).Reason, "results have no consumer")
+		require.Contains(t, f.waitForState(f.sink, taskstatus.Blocked).Reason, "results have no consumer")
 		for _, host := range f.World.Hosts() {
 			require.LessOrEqual(t, host.Env().Store.Usage().LiveBytes, int64(diskBytes))
 		}
@@ -89,7 +89,7 @@ func drainFullDisks(t *testing.T, seed uint64) {
 		}
 	}
 	f.World.RunFor(8 * time.Second)
-	require.Equal(t, runner.StateBlocked, f.GetTaskStatus(ident.NewTaskID(pipelines[0].ID, 2, 0)).State)
+	require.Equal(t, taskstatus.Blocked, f.GetTaskStatus(ident.NewTaskID(pipelines[0].ID, 2, 0)).State)
 	for _, host := range f.World.Hosts()[:2] {
 		host.Crash()
 		f.World.RunFor(5 * time.Second)

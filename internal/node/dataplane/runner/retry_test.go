@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/task"
 )
 
@@ -27,7 +27,7 @@ func TestRetriesOutlastABriefOutage(t *testing.T) {
 			return nil
 		}
 		f.publish(3, 0)
-		status := f.waitForState(f.middle, runner.StateRecovering)
+		status := f.waitForState(f.middle, taskstatus.Recovering)
 		require.Regexp(t, `attempt 1 of \d at a message failed, and the next follows after 10?s.*connection refused`, status.Reason)
 		f.requireResults()
 	}

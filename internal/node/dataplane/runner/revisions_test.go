@@ -14,7 +14,7 @@ import (
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/control/controlpb"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
 	"furrow.example/furrow/task"
@@ -58,7 +58,7 @@ func (f *fixture) requireSum(published, expected int) {
 
 func (f *fixture) failSum() {
 	f.producer.Publish("key", []byte("not a number"))
-	f.waitForState(f.middle, runner.StateFailed)
+	f.waitForState(f.middle, taskstatus.Failed)
 }
 
 func TestUpdateOfAFailedTaskKeepsItsCommittedState(t *testing.T) {
@@ -108,7 +108,7 @@ func TestTaskStopsWhileItsRetiredCodeCannotRun(t *testing.T) {
 		f.updateChain(1, formatSum(2, "on_failure: dead_letter"))
 		f.World.RunFor(10 * time.Second)
 		status := f.GetTaskStatus(f.middle)
-		require.Equal(t, runner.StateFailed, status.State)
+		require.Equal(t, taskstatus.Failed, status.State)
 		require.Regexp(t, "the code of revision 1 must replay .* replays_revision: 1; task error: missing library", status.Reason)
 		return f
 	}
@@ -148,7 +148,7 @@ func TestUnchangedUpdateRetriesAFailedTask(t *testing.T) {
 	f := startChain(t, 5, "handler: number")
 	f.onProcess = func(task.Context, task.Config, task.Message) error { return errors.New("the database is down") }
 	f.publish(1, 0)
-	f.waitForState(f.middle, runner.StateFailed)
+	f.waitForState(f.middle, taskstatus.Failed)
 	f.onProcess = nil
 	f.updateChain(1, "handler: number")
 	f.requireResults()

@@ -1,7 +1,6 @@
 package runner_test
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -9,7 +8,7 @@ import (
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
@@ -26,7 +25,7 @@ func TestNoPartitionStartsWhileTheImportOfAnotherIsIncomplete(t *testing.T) {
 	f.publish(1, 0)
 	f.World.RunFor(3 * time.Second)
 	require.Empty(t, f.consumer.Results)
-	require.Equal(t, runner.IncompleteImportReason, f.GetTaskStatus(f.middle).Reason)
+	require.Equal(t, taskstatus.IncompleteImportReason, f.GetTaskStatus(f.middle).Reason)
 
 	otherImport.IsComplete = true
 	f.execute(otherImport)
@@ -39,6 +38,6 @@ func TestImportOfASnapshotResetsTheKeyedRevision(t *testing.T) {
 	f.setPaused(true)
 	require.NotZero(t, f.GetTaskStatus(f.middle).KeyedRevision)
 	require.NoError(t, f.writePages(1, 0, &furrowv1.StatePage{SnapshotBytes: new(uint64(8)), SnapshotData: make([]byte, 8), IsLast: true}))
-	f.waitUntil("the keyed code is refused", func() bool { return strings.Contains(f.GetTaskStatus(f.middle).Reason, runner.SnapshotStateReason) })
+	f.waitUntil("the keyed code is refused", func() bool { return f.GetTaskStatus(f.middle).Cause == taskstatus.CauseSnapshotState })
 	require.Zero(t, f.GetTaskStatus(f.middle).KeyedRevision)
 }

@@ -5,6 +5,7 @@ import (
 
 	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/taskcode"
 	"furrow.example/furrow/internal/platform"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
@@ -39,7 +40,7 @@ func (s *Service) CheckStart(checkID uint64, pipeline *furrowv1.PipelineSpec) (i
 				check.instance.Close()
 			})
 		}
-		if isolated := s.findIsolatedLauncher(pipeline.Stages[0].Handler); isolated == nil {
+		if isolated := taskcode.FindIsolatedLauncher(s.launcher, pipeline.Stages[0].Handler); isolated == nil {
 			launchCode(s.launcher)
 		} else {
 			launchCode(isolated)

@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"furrow.example/furrow/internal/node/dataplane/runner"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 	"furrow.example/furrow/task"
 )
@@ -47,10 +47,10 @@ func TestFailedTaskReportsItsKindOfCodeAfterAFailover(t *testing.T) {
 	f := startCustomChain(t, task.KeyedEntries(func(task.Context, task.Entries, task.Message) error { return errors.New("refused") }),
 		"handler: custom, max_attempts: 1")
 	f.publish(1, 0)
-	f.waitForState(f.middle, runner.StateFailed)
+	f.waitForState(f.middle, taskstatus.Failed)
 	f.World.RunFor(time.Second)
 	f.failOver(f.middle)
-	require.Equal(t, uint64(1), f.waitForState(f.middle, runner.StateFailed).KeyedRevision)
+	require.Equal(t, uint64(1), f.waitForState(f.middle, taskstatus.Failed).KeyedRevision)
 }
 
 func TestProducerOfARescaledSourceHasATime(t *testing.T) {

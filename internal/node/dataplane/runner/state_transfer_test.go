@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
@@ -124,7 +124,7 @@ func TestInterruptedImportOfASnapshotKeepsTheTaskFromRunning(t *testing.T) {
 	f.failOver(f.middle)
 	require.ErrorContains(t, f.writePages(2, 2, pages[2:]...), "has moved to another node")
 	f.setPaused(false)
-	require.Contains(t, f.waitForState(f.middle, runner.StateFailed).Reason, "an import of its state is incomplete")
+	require.Contains(t, f.waitForState(f.middle, taskstatus.Failed).Reason, "an import of its state is incomplete")
 	require.ErrorContains(t, f.writePages(3, 0, pages...), "is not paused")
 
 	f.setPaused(true)

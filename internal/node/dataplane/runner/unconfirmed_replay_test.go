@@ -8,7 +8,7 @@ import (
 
 	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/model/ident"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/testing/simulator"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -33,7 +33,7 @@ func TestLargeStateThatDependsOnItsNodeStopsTheTask(t *testing.T) {
 		zone = 2
 		f.failOver(f.middle)
 		if isZoneStored {
-			require.Contains(t, f.waitForState(f.middle, runner.StateReplayDiverged).Reason, "reached another state")
+			require.Contains(t, f.waitForState(f.middle, taskstatus.ReplayDiverged).Reason, "reached another state")
 		} else {
 			f.publish(1, 0)
 			f.waitForResultCount(21)
@@ -62,7 +62,7 @@ func (p *partlyVerifiedTask) ComputeChecksum(int) uint32 {
 
 func TestOtherEffectsAfterTheLastChecksumNeedEvidenceOfNondeterminism(t *testing.T) {
 	t.Parallel()
-	for firstDifferingIndex, expectedState := range map[uint64]string{0: runner.StateRunning, 15: runner.StateReplayDiverged} {
+	for firstDifferingIndex, expectedState := range map[uint64]taskstatus.State{0: taskstatus.Running, 15: taskstatus.ReplayDiverged} {
 		zone := "UTC"
 		f := startChainOfEarlierRelease(t, 6, func(task.Config) (task.Task, error) {
 			return &partlyVerifiedTask{numberingTask: numberingTask{fixture: &fixture{}}, getSuffix: func(count uint64) string {

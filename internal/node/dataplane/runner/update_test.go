@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/task"
 )
 
@@ -16,7 +16,7 @@ import (
 func (f *fixture) requireStateSurvivesStatelessRevision() {
 	isHalted := func() bool {
 		status := f.GetTaskStatus(f.middle)
-		return status.State == runner.StateFailed && strings.Contains(status.Reason, "revision 2 is stateless")
+		return status.State == taskstatus.Failed && strings.Contains(status.Reason, "revision 2 is stateless")
 	}
 	f.updateChain(1, "handler: identity")
 	f.waitUntil("the task rejects the stateless code", isHalted)
@@ -46,7 +46,7 @@ func TestStatelessRevisionKeepsStepsWithoutCheckpoint(t *testing.T) {
 	f.requireResults()
 	f.onProcess = func(task.Context, task.Config, task.Message) error { return errors.New("unreadable image") }
 	f.publish(1, 0)
-	f.waitForState(f.middle, runner.StateFailed)
+	f.waitForState(f.middle, taskstatus.Failed)
 	f.onProcess = nil
 	require.Zero(t, f.snapshotCount)
 	f.requireStateSurvivesStatelessRevision()

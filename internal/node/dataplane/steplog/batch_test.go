@@ -22,6 +22,7 @@ func newBatchSteps(payloadBytes int) (steps []*steplogpb.Step) {
 			RecordedValues: []*steplogpb.RecordedValue{{Value: []byte{byte(index)}}},
 			TimerChanges:   []*steplogpb.TimerChange{{Name: fmt.Sprint(index), DelayNanoseconds: 100}},
 			NeedsReplay:    true,
+			StateChecksum:  1,
 		}
 		for range index {
 			payload := bytes.Repeat([]byte{byte(index)}, payloadBytes)
@@ -35,24 +36,24 @@ func newBatchSteps(payloadBytes int) (steps []*steplogpb.Step) {
 func TestBatchIsRecoveredAsItsSteps(t *testing.T) {
 	for _, payloadBytes := range []int{1, minBatchFragmentBytes, 4 << 20} {
 		log := &memoryLog{epoch: 1}
-		writer := NewWriter(log, 1, newHistory(0), func(Record) {})
+		appender := newTestAppender(log, newHistory(0), func(Record) {})
 		timerChanges := []*steplogpb.TimerChange{{Name: "earlier", DelayNanoseconds: 100}}
-		writer.Append(&steplogpb.Record{Step: &steplogpb.Step{TimerChanges: timerChanges}})
+		appender.Append(&steplogpb.Record{Step: &steplogpb.Step{TimerChanges: timerChanges}})
 		// The batch waits in the queue.
-		writer.Append(&steplogpb.Record{Failure: &steplogpb.Failure{Error: string(make([]byte, 2*maxUncommittedBytes))}})
+		appender.Append(&steplogpb.Record{Failure: &steplogpb.Failure{Error: string(make([]byte, 2*maxUncommittedBytes))}})
 		content := NewBatchRecord(newBatchSteps(payloadBytes))
-		content.ElapsedNanoseconds = 30
+		appender.timerClock.loggedTime -= 30
 		var sequences []uint64
-		record := writer.AppendBatch(content, func(Record) { sequences = append(sequences, writer.State().Producer("p").Sequence) })
+		record := appender.AppendBatch(content, func(Record) { sequences = append(sequences, appender.State().Producer("p").Sequence) })
 		require.Equal(t, []uint64{1, 2, 3}, sequences)
 		require.Less(t, int(record.LastIndex-record.Index), maxReadFragments)
-		for writer.HasQueuedEntries() {
-			writer.Commit(log.LastIndex())
+		for appender.HasQueuedEntries() {
+			appender.Commit(log.LastIndex())
 		}
 
 		history, err := log.loadHistory()
 		require.NoError(t, err)
-		require.Equal(t, platform.Encode(writer.State().encode()), platform.Encode(history.State.encode()))
+		require.Equal(t, platform.Encode(appender.State().encode()), platform.Encode(history.State.encode()))
 		var elapsed []int64
 		for _, timer := range history.State.ListTimers() {
 			elapsed = append(elapsed, timer.ElapsedNanoseconds)

@@ -23,10 +23,10 @@ func newLargeRecord() *steplogpb.Record {
 // writeLargeRecord appends content and a small record, and returns the largest number of entries that one call appended.
 func writeLargeRecord(content *steplogpb.Record) (log *memoryLog, maxEntryCount uint64) {
 	log = &memoryLog{epoch: 1}
-	writer := NewWriter(log, 1, newHistory(0), func(Record) {})
-	writer.Append(content)
-	writer.Append(&steplogpb.Record{ForgottenProducer: "last"})
-	for commitIndex := uint64(0); commitIndex < log.LastIndex(); writer.Commit(commitIndex) {
+	appender := newTestAppender(log, newHistory(0), func(Record) {})
+	appender.Append(content)
+	appender.Append(&steplogpb.Record{ForgottenProducer: "last"})
+	for commitIndex := uint64(0); commitIndex < log.LastIndex(); appender.Commit(commitIndex) {
 		maxEntryCount, commitIndex = max(maxEntryCount, log.LastIndex()-commitIndex), log.LastIndex()
 	}
 	return log, maxEntryCount

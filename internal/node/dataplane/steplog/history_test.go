@@ -15,13 +15,23 @@ import (
 	"furrow.example/furrow/internal/platform/sim"
 )
 
-// memoryLog implements Appender and Reader.
+// memoryLog implements Log and Reader.
 type memoryLog struct {
 	entries []replog.Entry
 	epoch   uint64
 }
 
-func (l *memoryLog) LastIndex() uint64 { return uint64(len(l.entries)) }
+// newTestAppender returns an Appender whose clock stands still.
+func newTestAppender(log *memoryLog, history *History, onCommit func(Record)) *Appender {
+	host := sim.NewWorld(1).AddHost("n1", func(platform.Env) {})
+	host.Start()
+	return NewAppender(host.Env().Clock, log, history, onCommit)
+}
+
+func (l *memoryLog) Epoch() uint64              { return l.epoch }
+func (*memoryLog) HasCheckpointCapacity() bool  { return true }
+func (*memoryLog) ConfirmOwnership(done func()) { done() }
+func (l *memoryLog) LastIndex() uint64          { return uint64(len(l.entries)) }
 
 func (l *memoryLog) Append(data []byte) uint64 {
 	l.entries = append(l.entries, replog.Entry{Index: l.LastIndex() + 1, Epoch: l.epoch, Data: data})
@@ -52,7 +62,7 @@ type expectation struct {
 // logModel writes random records, and fails over at random entries.
 type logModel struct {
 	log          memoryLog
-	writer       *Writer
+	appender     *Appender
 	expectations []expectation
 
 	openIndex            uint64
@@ -61,10 +71,11 @@ type logModel struct {
 }
 
 func (m *logModel) append(content *steplogpb.Record) {
-	record := m.writer.Append(content)
-	m.writer.Commit(m.log.LastIndex())
+	m.numberMessages(content)
+	record := m.appender.Append(content)
+	m.appender.Commit(m.log.LastIndex())
 	next := m.expectations[len(m.expectations)-1]
-	next.lastIndex, next.state = record.LastIndex, platform.Encode(m.writer.State().encode())
+	next.lastIndex, next.state = record.LastIndex, platform.Encode(m.appender.State().encode())
 	switch {
 	case content.Checkpoint != nil:
 		m.openIndex, m.openStepIndexes = record.Index, nil
@@ -78,6 +89,20 @@ func (m *logModel) append(content *steplogpb.Record) {
 	m.expectations = append(m.expectations, next)
 }
 
+// numberMessages gives each step of content the next sequence number of its producer.
+func (m *logModel) numberMessages(content *steplogpb.Record) {
+	steps, counts := []*steplogpb.Step{content.Step}, map[string]uint64{}
+	for _, batched := range content.BatchedSteps {
+		steps = append(steps, batched.Step)
+	}
+	for _, step := range steps {
+		if producer := step.GetPublished().GetProducer(); producer != nil {
+			counts[producer.Name]++
+			producer.Sequence = m.appender.State().Producer(producer.Name).GetSequence() + counts[producer.Name]
+		}
+	}
+}
+
 func drawValue(t *rapid.T) []byte {
 	size := rapid.SampledFrom([]int{1, 10, 10, 10, fragmentBytes - 40, 2*fragmentBytes + 1}).Draw(t, "size")
 	return bytes.Repeat([]byte{rapid.Byte().Draw(t, "content")}, size)
@@ -85,7 +110,7 @@ func drawValue(t *rapid.T) []byte {
 
 func drawStep(t *rapid.T) *steplogpb.Step {
 	name := rapid.SampledFrom([]string{"a", "b"}).Draw(t, "name")
-	producer := &steplogpb.Producer{Name: name, Sequence: rapid.Uint64().Draw(t, "sequence")}
+	producer := &steplogpb.Producer{Name: name, Hash: rapid.Uint64().Draw(t, "hash")}
 	return &steplogpb.Step{
 		Input:        &steplogpb.Step_Published{Published: &steplogpb.Published{Producer: producer, PayloadOutput: 1}},
 		Outputs:      []*steplogpb.Output{{Payload: drawValue(t), Routes: []*steplogpb.Route{{Edge: rapid.Uint32Max(3).Draw(t, "edge")}}}},
@@ -99,14 +124,14 @@ func (m *logModel) AppendStep(t *rapid.T) { m.append(&steplogpb.Record{Step: dra
 func (m *logModel) AppendBatch(t *rapid.T) {
 	steps := rapid.SliceOfN(rapid.Custom(drawStep), 2, 3).Draw(t, "steps")
 	for _, step := range steps {
-		step.NeedsReplay = true
+		step.NeedsReplay, step.StateChecksum = true, 1
 	}
 	m.append(NewBatchRecord(steps))
 }
 
 func (m *logModel) AppendCursor(t *rapid.T) {
 	edge := rapid.SampledFrom([]Edge{ResultEdge, DeadLetterEdge}).Draw(t, "edge")
-	m.append(&steplogpb.Record{Cursor: &steplogpb.Cursor{Edge: uint32(edge), Consumer: "c", Position: m.writer.State().Output(edge).Encode()}})
+	m.append(&steplogpb.Record{Cursor: &steplogpb.Cursor{Edge: uint32(edge), Consumer: "c", Position: m.appender.State().Output(edge).Encode()}})
 }
 
 func (m *logModel) AppendFailure(t *rapid.T) {
@@ -156,7 +181,7 @@ func (m *logModel) FailOver(t *rapid.T) {
 		require.NotEmpty(t, step.Step.GetPublished().Payload)
 	}
 	m.log.epoch++
-	m.writer, m.unsent = NewWriter(&m.log, m.log.epoch, history, func(Record) {}), nil
+	m.appender, m.unsent = newTestAppender(&m.log, history, func(Record) {}), nil
 }
 
 func (m *logModel) Check(t *rapid.T) {
@@ -168,46 +193,46 @@ func (m *logModel) Check(t *rapid.T) {
 func TestRecoveryIgnoresIncompleteRecordsAndCheckpoints(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		model := &logModel{log: memoryLog{epoch: 1}, expectations: []expectation{{}}}
-		model.writer = NewWriter(&model.log, 1, newHistory(0), func(Record) {})
+		model.appender = newTestAppender(&model.log, newHistory(0), func(Record) {})
 		t.Repeat(rapid.StateMachineActions(model))
 	})
 }
 
-func TestWriterReportsCommitsInOrder(t *testing.T) {
+func TestAppenderReportsCommitsInOrder(t *testing.T) {
 	var events []string
-	writer := NewWriter(&memoryLog{}, 1, newHistory(0), func(record Record) { events = append(events, record.ForgottenProducer) })
-	writer.AfterCommit(func() { events = append(events, "failover") })
-	writer.Append(&steplogpb.Record{ForgottenProducer: "first"})
-	writer.AfterCommit(func() { events = append(events, "after first") })
-	writer.Append(&steplogpb.Record{ForgottenProducer: "second"})
+	appender := newTestAppender(&memoryLog{}, newHistory(0), func(record Record) { events = append(events, record.ForgottenProducer) })
+	appender.AfterCommit(func() { events = append(events, "failover") })
+	appender.Append(&steplogpb.Record{ForgottenProducer: "first"})
+	appender.AfterCommit(func() { events = append(events, "after first") })
+	appender.Append(&steplogpb.Record{ForgottenProducer: "second"})
 	require.Empty(t, events)
-	writer.Commit(1)
+	appender.Commit(1)
 	require.Equal(t, []string{"failover", "first", "after first"}, events)
 }
 
 func TestForgottenProducersAreEvictedOldestFirst(t *testing.T) {
-	writer := NewWriter(&memoryLog{}, 1, newHistory(0), func(Record) {})
+	appender := newTestAppender(&memoryLog{}, newHistory(0), func(Record) {})
 	formatName := func(number int) string { return string(rune('a' + number)) }
 	for number := range maxForgottenProducers + 1 {
 		published := &steplogpb.Published{Producer: &steplogpb.Producer{Name: formatName(number), Sequence: 1}}
-		writer.Append(&steplogpb.Record{Step: &steplogpb.Step{Input: &steplogpb.Step_Published{Published: published}}})
-		writer.Append(&steplogpb.Record{ForgottenProducer: formatName(number)})
+		appender.Append(&steplogpb.Record{Step: &steplogpb.Step{Input: &steplogpb.Step_Published{Published: published}}})
+		appender.Append(&steplogpb.Record{ForgottenProducer: formatName(number)})
 	}
-	require.Nil(t, writer.State().Producer(formatName(0)))
-	require.EqualValues(t, 1, writer.State().Producer(formatName(1)).Sequence)
+	require.Nil(t, appender.State().Producer(formatName(0)))
+	require.EqualValues(t, 1, appender.State().Producer(formatName(1)).Sequence)
 }
 
 // FuzzLoadHistory decodes three arbitrary entries. Whatever it accepts must survive a checkpoint unchanged.
 func FuzzLoadHistory(f *testing.F) {
 	seed := &memoryLog{epoch: 1}
-	writer := NewWriter(seed, 1, newHistory(0), func(Record) {})
-	writer.Append(&steplogpb.Record{Checkpoint: &steplogpb.Checkpoint{HasSnapshot: true, SnapshotBytes: 2, Data: []byte("a")}})
-	writer.Append(&steplogpb.Record{Step: &steplogpb.Step{
+	appender := newTestAppender(seed, newHistory(0), func(Record) {})
+	appender.Append(&steplogpb.Record{Checkpoint: &steplogpb.Checkpoint{HasSnapshot: true, SnapshotBytes: 2, Data: []byte("a")}})
+	appender.Append(&steplogpb.Record{Step: &steplogpb.Step{
 		Input:       &steplogpb.Step_Upstream{Upstream: &steplogpb.Input{Task: 1, Position: Position{1, 1, 1}.Encode()}},
 		Outputs:     []*steplogpb.Output{{Key: []byte("k"), Routes: []*steplogpb.Route{{Edge: 1}}}},
 		NeedsReplay: true,
 	}})
-	writer.Append(&steplogpb.Record{SnapshotChunk: &steplogpb.SnapshotChunk{CheckpointIndex: 1, Data: []byte("b")}})
+	appender.Append(&steplogpb.Record{SnapshotChunk: &steplogpb.SnapshotChunk{CheckpointIndex: 1, Data: []byte("b")}})
 	f.Add(seed.entries[0].Data, seed.entries[1].Data, seed.entries[2].Data)
 	fragment := platform.Encode(&steplogpb.Entry{Content: &steplogpb.Entry_Fragment{Fragment: &steplogpb.Fragment{IsLast: true}}})
 	f.Add(fragment, fragment, seed.entries[2].Data)
@@ -222,7 +247,7 @@ func FuzzLoadHistory(f *testing.F) {
 			return
 		}
 		expected := platform.Encode(history.State.encode())
-		NewWriter(log, 1, history, func(Record) {}).Append(&steplogpb.Record{Checkpoint: &steplogpb.Checkpoint{}})
+		newTestAppender(log, history, func(Record) {}).Append(&steplogpb.Record{Checkpoint: &steplogpb.Checkpoint{}})
 		history, err = log.loadHistory()
 		require.NoError(t, err)
 		require.Equal(t, expected, platform.Encode(history.State.encode()))

@@ -2,7 +2,7 @@
 //
 // The log is a sequence of records: steps, checkpoints, cursors and failed attempts. A step holds the identity of its
 // input, its determinants and all its outputs, so the order of a task's inputs and the messages that it sent are one
-// atomic record. State is the fold of all records. A Writer appends records and keeps their State; LoadHistory
+// atomic record. State is the fold of all records. An Appender appends records and keeps their State; LoadHistory
 // rebuilds the State, and what a replay needs, from the last complete checkpoint.
 package steplog
 

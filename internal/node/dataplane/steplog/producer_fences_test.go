@@ -10,15 +10,15 @@ import (
 )
 
 func TestCheckpointKeepsIdentitiesOfProducersAndCursors(t *testing.T) {
-	writer := NewWriter(&memoryLog{}, 1, newHistory(0), func(Record) {})
+	appender := newTestAppender(&memoryLog{}, newHistory(0), func(Record) {})
 	for _, producer := range []*steplogpb.Producer{{Name: "camera", Sequence: 1, StartIndex: 7, Incarnation: 5}, {Name: "camera", Sequence: 2, Incarnation: 5}} {
-		writer.Append(&steplogpb.Record{Step: &steplogpb.Step{Input: &steplogpb.Step_Published{Published: &steplogpb.Published{Producer: producer}}}})
+		appender.Append(&steplogpb.Record{Step: &steplogpb.Step{Input: &steplogpb.Step_Published{Published: &steplogpb.Published{Producer: producer}}}})
 	}
-	writer.Append(&steplogpb.Record{ProducerFences: []*steplogpb.ProducerFence{{Name: "camera", MinRunId: 7}, {Name: "camera", MaxDeletedRunId: 5}}})
-	created := writer.Append(&steplogpb.Record{Cursor: &steplogpb.Cursor{Edge: uint32(ResultEdge), Consumer: "report"}})
-	writer.State().producers.fences.maxEvictedIncarnation = 3
+	appender.Append(&steplogpb.Record{ProducerFences: []*steplogpb.ProducerFence{{Name: "camera", MinRunId: 7}, {Name: "camera", MaxDeletedRunId: 5}}})
+	created := appender.Append(&steplogpb.Record{Cursor: &steplogpb.Cursor{Edge: uint32(ResultEdge), Consumer: "report"}})
+	appender.State().producers.fences.maxEvictedIncarnation = 3
 
-	state := decodeState(writer.State().encode())
+	state := decodeState(appender.State().encode())
 	cursor, _ := state.Cursor(ResultEdge, "report")
 	require.Equal(t, created.Index, cursor.StartIndex)
 	require.EqualValues(t, 7, state.GetProducerStartIndex("camera"))

@@ -11,8 +11,7 @@ import (
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
-	"furrow.example/furrow/internal/node/dataplane/replog"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
@@ -35,35 +34,35 @@ func assessTask(subject Subject, status TaskStatus) *furrowv1.Health {
 	toleratedDelay := max(minToleratedDelay, time.Duration(subject.getStage().GetTimeoutMs())*time.Millisecond/timeoutDivisor)
 	idleTime := max(status.inputDelay.idleTime, status.CallTime)
 	inputLag, outputLag := max(status.inputDelay.lag, idleTime), time.Duration(0)
-	var lateConsumer runner.ConsumerStatus
+	var lateConsumer taskstatus.Consumer
 	for index, consumer := range status.Consumers {
 		if lag := status.ConsumerLags[index]; !consumer.IsDeadLetters && lag > outputLag {
 			lateConsumer, outputLag = consumer, lag
 		}
 	}
-	deadLetterConsumer := runner.FindSlowestConsumer(status.Consumers, true)
+	deadLetterConsumer := taskstatus.FindSlowestConsumer(status.Consumers, true)
 	showStatus, showLogs := subject.formatCommand("pipeline status"), subject.formatTaskCommand("logs")
 
 	var health *furrowv1.Health
 	switch state := status.State; {
-	case status.Reason == runner.IncompleteImportReason:
+	case status.Cause == taskstatus.CauseIncompleteImport:
 		health = subject.newHealth(Failed, status.Reason, "run "+subject.formatCommand("pipeline pause")+", and repeat `furrow state import`")
-	case state == runner.StateFailed || state == runner.StateReplayDiverged:
+	case state == taskstatus.Failed || state == taskstatus.ReplayDiverged:
 		health = subject.newHealth(Failed, status.Reason,
 			"correct the code and run `furrow pipeline update FILE`, or retry with "+subject.formatCommand("pipeline resume"))
 	case status.BlockingConsumer != nil:
 		health = subject.newHealth(Blocked, status.Reason, subject.formatConsumerRemedy(*status.BlockingConsumer))
 	case status.IsBlockedByTask:
 		health = subject.newHealth(Late, status.Reason, "find the later stage with a backlog in "+showStatus)
-	case state == runner.StateBlocked:
+	case state == taskstatus.Blocked:
 		health = subject.newHealth(Stalled, status.Reason, "start a node, or raise `disk-limit` on a full one; see `furrow node list`")
-	case state == runner.StateDataUnavailable && strings.HasSuffix(status.Reason, replog.NewPipelineAdvice):
+	case status.Cause == taskstatus.CausePermanentLoss:
 		health = subject.newHealth(Stalled, status.Reason, "read the remaining results, and submit a new pipeline with `furrow pipeline submit FILE`")
-	case state == runner.StateDataUnavailable:
+	case state == taskstatus.DataUnavailable:
 		health = subject.newHealth(Stalled, status.Reason, "start the nodes that hold its log, with their disks; see `furrow node list`")
-	case state == runner.StateUnplaced:
+	case state == taskstatus.Unplaced:
 		health = subject.AssessUnowned(status.Reason)
-	case state == runner.StatePaused:
+	case state == taskstatus.Paused:
 		return subject.AssessPaused()
 	case idleTime >= toleratedDelay:
 		cause := strings.TrimSuffix(fmt.Sprintf("no message has completed for %s; %s", FormatDuration(idleTime), status.Reason), "; ")
@@ -86,7 +85,7 @@ func assessTask(subject Subject, status TaskStatus) *furrowv1.Health {
 }
 
 // assessDeadLetters accepts a nil consumer, if all dead letters are acknowledged.
-func (s Subject) assessDeadLetters(status TaskStatus, consumer *runner.ConsumerStatus) *furrowv1.Health {
+func (s Subject) assessDeadLetters(status TaskStatus, consumer *taskstatus.Consumer) *furrowv1.Health {
 	cause := fmt.Sprintf("%d of %d messages became dead letters", status.DeadLetterCount, status.InputCount)
 	remedy := "correct the errors in " + s.formatTaskCommand("logs")
 	if status.Epoch > 1 && !status.hasOwnDeadLetter {
@@ -117,12 +116,12 @@ func (s Subject) getStage() *furrowv1.StageSpec {
 	return s.Record.Spec.GetStages()[s.Task.StageIndex()]
 }
 
-// newHealth keeps reason at the end of the cause, where runner.RedactTaskError expects the error of a task.
+// newHealth keeps reason at the end of the cause, where taskstatus.RedactTaskError expects the error of a task.
 func (s Subject) newHealth(state, reason, remedy string) *furrowv1.Health {
 	return &furrowv1.Health{State: state, Cause: fmt.Sprintf("%s/%d: %s", s.getStage().GetName(), s.Task.Partition(), reason), Remedy: remedy}
 }
 
-func (s Subject) formatConsumerRemedy(consumer runner.ConsumerStatus) string {
+func (s Subject) formatConsumerRemedy(consumer taskstatus.Consumer) string {
 	name, flags := quoteArgument(cmp.Or(consumer.Name, "NAME")), []string{}
 	if consumer.IsDeadLetters {
 		flags = append(flags, "--dead-letters")

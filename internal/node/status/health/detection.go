@@ -6,7 +6,7 @@ import (
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/detector"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -48,7 +48,7 @@ func newDetectionTimer(env platform.Env, control Control, detector Detector) *de
 }
 
 // getDetectionTime ends where status.RecoveryTime begins, so that their sum is the outage.
-func (t *detectionTimer) getDetectionTime(status runner.TaskStatus) time.Duration {
+func (t *detectionTimer) getDetectionTime(status taskstatus.Status) time.Duration {
 	start, found := t.movedTasks[status.Task]
 	if !found || start.epoch != status.Epoch {
 		return 0

@@ -11,7 +11,7 @@ import (
 
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
 )
@@ -95,7 +95,7 @@ func TestForgottenConsumerIsNamedAndRaisesTheDiskAlertBeforeItBlocks(t *testing.
 	f.requireHealth(40*time.Second, "late", `^detect/0: consumer "it's a typo" has not acknowledged 3 results$`, remedy)
 
 	threshold, alertingCount := readDiskAlertThreshold(t), 0
-	for f.GetTaskStatus(f.detect).State != runner.StateBlocked {
+	for f.GetTaskStatus(f.detect).State != taskstatus.Blocked {
 		f.publish(1, messageBytes, 200*time.Millisecond)
 		if node := f.getOverview(0).GetNodes()[0]; float64(node.GetDiskUsedBytes()) > threshold*float64(node.GetDiskBackpressureBytes()) {
 			alertingCount++
@@ -103,7 +103,7 @@ func TestForgottenConsumerIsNamedAndRaisesTheDiskAlertBeforeItBlocks(t *testing.
 	}
 	require.Greater(t, alertingCount*messageBytes, capacityBytes/10, "bytes published between the alert and the block")
 	f.publish(100, messageBytes, 100*time.Millisecond)
-	require.Equal(t, runner.StateBlocked, f.GetTaskStatus(f.ingest).State)
+	require.Equal(t, taskstatus.Blocked, f.GetTaskStatus(f.ingest).State)
 	f.requireHealth(40*time.Second, "blocked", `^detect/0: the disk .* consumer "it's a typo" has not acknowledged \d+ results$`, remedy)
 
 	forgotten.Close() // A running consumer resubscribes every 2 s, which can create its cursor again after the deletion.

@@ -5,7 +5,7 @@ import (
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/platform"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
@@ -18,12 +18,12 @@ const (
 
 // Runner is the part of runner.Service that a Monitor reads.
 type Runner interface {
-	ListStatuses() []runner.TaskStatus
+	ListStatuses() []taskstatus.Status
 }
 
 // TaskStatus is the status of a task that this node owns, with its assessment.
 type TaskStatus struct {
-	runner.TaskStatus
+	taskstatus.Status
 	Health *furrowv1.Health
 	// ConsumerLags has one element for each of Consumers.
 	ConsumerLags []time.Duration
@@ -79,7 +79,7 @@ func (m *Monitor) ListStatuses() (statuses []TaskStatus) {
 		}
 		history := m.getHistory(current)
 		status := TaskStatus{
-			TaskStatus:          current,
+			Status:              current,
 			DetectionTime:       m.detection.getDetectionTime(current),
 			inputDelay:          history.inputs.measureDelay(now, countInputs(current)),
 			hasRecentDeadLetter: now < history.deadLetterDeadline,
@@ -95,7 +95,7 @@ func (m *Monitor) ListStatuses() (statuses []TaskStatus) {
 	return statuses
 }
 
-func (m *Monitor) getHistory(status runner.TaskStatus) taskHistory {
+func (m *Monitor) getHistory(status taskstatus.Status) taskHistory {
 	if history := m.histories[status.Task]; history.epoch == status.Epoch {
 		return history
 	}
@@ -131,11 +131,11 @@ func (m *Monitor) sampleTasks() {
 }
 
 // countInputs counts a task that cannot run as having a waiting input, because it may not know its backlog.
-func countInputs(status runner.TaskStatus) queueCounts {
+func countInputs(status taskstatus.Status) queueCounts {
 	counts := queueCounts{completedCount: status.InputCount, waitingCount: status.BacklogCount}
 	switch status.State {
-	case runner.StateRunning:
-	case runner.StatePaused:
+	case taskstatus.Running:
+	case taskstatus.Paused:
 		counts.waitingCount = 0
 	default:
 		counts.waitingCount = max(1, counts.waitingCount)
@@ -143,7 +143,7 @@ func countInputs(status runner.TaskStatus) queueCounts {
 	return counts
 }
 
-func countConsumed(consumer runner.ConsumerStatus) (consumerKey, queueCounts) {
+func countConsumed(consumer taskstatus.Consumer) (consumerKey, queueCounts) {
 	return consumerKey{name: consumer.Name, isDeadLetters: consumer.IsDeadLetters},
 		queueCounts{completedCount: consumer.AcknowledgedCount, waitingCount: consumer.UnacknowledgedCount}
 }

@@ -8,15 +8,14 @@ import (
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
-	"furrow.example/furrow/internal/node/dataplane/replog"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 )
 
 func TestConsumerRemedySubscribesToNoOtherStage(t *testing.T) {
 	file, err := spec.Parse([]byte("{name: p, stages: [{name: a, handler: identity, on_failure: dead_letter}, {name: b, handler: identity}]}"))
 	require.NoError(t, err)
 	subject := Subject{Record: &controlstate.Pipeline{Spec: file.Pipeline}, Task: ident.NewTaskID(1, 0, 0)}
-	for consumer, expected := range map[runner.ConsumerStatus]string{
+	for consumer, expected := range map[taskstatus.Consumer]string{
 		{Name: "c", IsStageScoped: true}: "`furrow consume p --stage a --consumer c`, or remove an unused consumer with `furrow consumer delete p c`",
 		{Name: "c"}:                      "`furrow consume p --consumer c`",
 		{}:                               "`furrow consume p --stage a --consumer NAME`",
@@ -26,19 +25,19 @@ func TestConsumerRemedySubscribesToNoOtherStage(t *testing.T) {
 	}
 	removed := subject.getStage()
 	removed.Name = spec.FormatRetiredName(removed, 0)
-	require.Contains(t, subject.formatConsumerRemedy(runner.ConsumerStatus{IsDeadLetters: true}), "--dead-letters --stage a --consumer NAME")
+	require.Contains(t, subject.formatConsumerRemedy(taskstatus.Consumer{IsDeadLetters: true}), "--dead-letters --stage a --consumer NAME")
 }
 
 func TestRemedyOfAPermanentlyStoppedTaskIsANewPipeline(t *testing.T) {
 	file, err := spec.Parse([]byte("{name: p, stages: [{name: a, handler: identity}]}"))
 	require.NoError(t, err)
 	subject := Subject{Record: &controlstate.Pipeline{Spec: file.Pipeline}, Task: ident.NewTaskID(1, 0, 0)}
-	for reason, expected := range map[string]string{
-		"the replicas have deleted the log; " + replog.NewPipelineAdvice: "`furrow pipeline submit FILE`",
-		"no reachable node has entry 1":                                  "start the nodes",
+	for condition, expected := range map[taskstatus.Condition]string{
+		taskstatus.DescribePermanentLoss("the replicas have deleted the log"):                "`furrow pipeline submit FILE`",
+		taskstatus.NewCondition(taskstatus.DataUnavailable, "no reachable node has entry 1"): "start the nodes",
 	} {
 		var status TaskStatus
-		status.State, status.Reason = runner.StateDataUnavailable, reason
+		status.Condition = condition
 		require.Contains(t, assessTask(subject, status).Remedy, expected)
 	}
 }

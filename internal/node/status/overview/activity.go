@@ -6,6 +6,7 @@ import (
 
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/node/status/health"
 	"furrow.example/furrow/internal/node/status/query"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -89,7 +90,9 @@ func addTask(sum *furrowv1.Activity, task inspectedTask, countsInputs, countsOut
 	}
 }
 
-func isKnownToWait(state string) bool { return state != stateUnknown && query.IsWaiting(state) }
+func isKnownToWait(state string) bool {
+	return state != stateUnknown && query.IsWaiting(taskstatus.State(state))
+}
 
 func sumPipeline(pipeline *controlstate.Pipeline, tasks []inspectedTask) *furrowv1.Activity {
 	sum, sources, finals := newActivity(), spec.ListSources(pipeline.Spec), spec.ListFinals(pipeline.Spec)

@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/node/status/health"
 	"furrow.example/furrow/internal/node/status/query/querypb"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -13,7 +13,7 @@ import (
 
 // The states of tasks that no owner reports.
 const (
-	stateUnplaced    = runner.StateUnplaced
+	stateUnplaced    = string(taskstatus.Unplaced)
 	stateUnreachable = "unreachable"
 	stateUnknown     = "unknown"
 )
@@ -29,6 +29,8 @@ const (
 type TaskRow struct {
 	*furrowv1.TaskStatus
 	health.Subject
+	// Cause classifies Reason, if the owner has reported the task.
+	Cause taskstatus.Cause
 	// HasConsumers means that the owner can report Consumers. It does so only on request.
 	HasConsumers bool
 	Consumers    []*furrowv1.Consumer
@@ -75,6 +77,7 @@ func explainDrain(scheduler Scheduler, task *controlstate.Task) string {
 // ApplyStatus completes the row with what its owner reported.
 func (r *TaskRow) ApplyStatus(status *querypb.TaskStatus) {
 	r.Epoch, r.State, r.Reason = status.GetEpoch(), status.GetState(), status.GetReason()
+	r.Cause = taskstatus.DecodeCause(status.GetCause(), status.GetReason())
 	r.Replicas, r.IsUnderReplicated, r.Consumers = status.GetReplicas(), status.GetIsUnderReplicated(), status.GetConsumers()
 	switch r.Record.Revision {
 	case status.GetKeyedRevision():
@@ -96,10 +99,10 @@ func (r *TaskRow) ApplyStatus(status *querypb.TaskStatus) {
 
 // MarkHealthy completes the row of a task that its owner only listed. lagMs is nil if the owner does not assess tasks.
 func (r *TaskRow) MarkHealthy(lagMs *uint64) {
-	r.State, r.Health = runner.StateRunning, &furrowv1.Health{State: health.Healthy, LagMs: lagMs}
+	r.State, r.Health = string(taskstatus.Running), &furrowv1.Health{State: health.Healthy, LagMs: lagMs}
 	switch {
 	case r.Record.IsPaused:
-		r.State, r.Health = runner.StatePaused, r.AssessPaused()
+		r.State, r.Health = string(taskstatus.Paused), r.AssessPaused()
 	case lagMs == nil:
 		r.markUnassessed()
 	}
@@ -107,7 +110,7 @@ func (r *TaskRow) MarkHealthy(lagMs *uint64) {
 
 // IsFailingOver reports whether the task has an owner that has not reported it, or has yet to recover it.
 func (r *TaskRow) IsFailingOver() bool {
-	return r.State == stateUnreachable || r.State == stateUnknown || runner.IsAwaitingRecovery(r.State)
+	return r.State == stateUnreachable || r.State == stateUnknown || taskstatus.State(r.State).IsAwaitingRecovery()
 }
 
 // MarkUnanswered completes the row of a task whose owner sent no report.
@@ -117,7 +120,7 @@ func (r *TaskRow) MarkUnanswered() {
 
 // MarkUnstarted completes the row of a task that is missing from the report of its owner.
 func (r *TaskRow) MarkUnstarted() {
-	r.markUnreported(runner.StateRecovering, fmt.Sprintf("owner %q has not started epoch %d", r.GetNode(), r.GetEpoch()))
+	r.markUnreported(string(taskstatus.Recovering), fmt.Sprintf("owner %q has not started epoch %d", r.GetNode(), r.GetEpoch()))
 }
 
 func (r *TaskRow) markUnreported(state, reason string) {

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/internal/model/ident"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/node/status/health"
 	"furrow.example/furrow/internal/node/status/query"
 	"furrow.example/furrow/internal/node/status/query/querypb"
@@ -17,11 +17,11 @@ import (
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
-type fakeRunner []runner.TaskStatus
+type fakeRunner []taskstatus.Status
 
 func (r fakeRunner) ListStatuses() (assessed []health.TaskStatus) {
 	for _, status := range r {
-		assessed = append(assessed, health.TaskStatus{TaskStatus: status, Health: &furrowv1.Health{State: health.Healthy, Cause: status.Reason}})
+		assessed = append(assessed, health.TaskStatus{Status: status, Health: &furrowv1.Health{State: health.Healthy, Cause: status.Reason}})
 	}
 	return assessed
 }
@@ -31,9 +31,9 @@ func (fakeRunner) IsStandbyReady(ident.TaskID) bool { return false }
 func (fakeRunner) HasStandbyLaunchFailed(ident.TaskID) bool { return false }
 
 var statuses = fakeRunner{
-	{Task: ident.NewTaskID(1, 0, 0), State: runner.StateRunning},
-	{Task: ident.NewTaskID(2, 0, 0), State: runner.StateFailed, Reason: "invalid byte \xff"},
-	{Task: ident.NewTaskID(3, 0, 0), State: runner.StateRunning, IsUnderReplicated: true},
+	{Task: ident.NewTaskID(1, 0, 0), Condition: taskstatus.NewCondition(taskstatus.Running, "")},
+	{Task: ident.NewTaskID(2, 0, 0), Condition: taskstatus.NewCondition(taskstatus.Failed, "invalid byte \xff")},
+	{Task: ident.NewTaskID(3, 0, 0), Condition: taskstatus.NewCondition(taskstatus.Running, ""), IsUnderReplicated: true},
 }
 
 type cluster struct {

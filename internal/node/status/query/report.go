@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"furrow.example/furrow/internal/model/ident"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/node/status/health"
 	"furrow.example/furrow/internal/node/status/query/querypb"
 	"furrow.example/furrow/internal/platform"
@@ -71,7 +71,9 @@ func (s *Service) sendReport(to string, requestID uint64, request *querypb.Reque
 }
 
 // IsWaiting reports whether a task in state makes no progress although the user expects it to.
-func IsWaiting(state string) bool { return state != runner.StateRunning && state != runner.StatePaused }
+func IsWaiting(state taskstatus.State) bool {
+	return state != taskstatus.Running && state != taskstatus.Paused
+}
 
 // HasReplicaOn reports whether any of replicas is one of nodes.
 func HasReplicaOn(replicas, nodes []string) bool {
@@ -82,7 +84,8 @@ func encodeStatus(status health.TaskStatus) *querypb.TaskStatus {
 	return &querypb.TaskStatus{
 		Task:   uint64(status.Task),
 		Epoch:  status.Epoch,
-		State:  status.State,
+		State:  string(status.State),
+		Cause:  status.Cause,
 		Reason: limitReason(status.Reason),
 		Health: &furrowv1.Health{
 			State: status.Health.GetState(), Cause: limitReason(status.Health.GetCause()), Remedy: status.Health.GetRemedy(), LagMs: status.Health.LagMs,

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/internal/model/ident"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/testing/simulator/experiment"
 	"furrow.example/furrow/internal/testing/testbed/scenario"
 )
@@ -41,7 +41,7 @@ func BenchmarkMassOutage(b *testing.B) {
 func listRunningTasks(e *experiment.Experiment) (tasks []ident.TaskID) {
 	for _, active := range e.ListActiveNodes() {
 		for _, status := range active.Runner.ListStatuses() {
-			if status.State == runner.StateRunning && !slices.Contains(tasks, status.Task) {
+			if status.State == taskstatus.Running && !slices.Contains(tasks, status.Task) {
 				tasks = append(tasks, status.Task)
 			}
 		}

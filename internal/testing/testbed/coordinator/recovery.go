@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/checker"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/testing/testbed/measure"
 )
 
@@ -19,12 +19,12 @@ func (f *fleet) isCurrent(n *node, reportedAt time.Duration) bool {
 	return n != nil && !n.isSilent() && reportedAt > max(n.returnedAt, f.now()-maxStatusAge)
 }
 
-func (f *fleet) hasTaskState(task *measure.Task, state string) bool {
-	return task.Status.State == state && f.isCurrent(f.byName[task.Owner], task.ReportedAt)
+func (f *fleet) hasTaskState(task *measure.Task, state taskstatus.State) bool {
+	return taskstatus.State(task.Status.State) == state && f.isCurrent(f.byName[task.Owner], task.ReportedAt)
 }
 
 func (f *fleet) isTaskRunning(task *measure.Task) bool {
-	return f.hasTaskState(task, runner.StateRunning)
+	return f.hasTaskState(task, taskstatus.Running)
 }
 
 func (f *fleet) listStoppedTasks() (stopped []*checker.TaskStopped) {
@@ -32,7 +32,7 @@ func (f *fleet) listStoppedTasks() (stopped []*checker.TaskStopped) {
 		task := f.tasks.Get(id)
 		detail := fmt.Sprintf("%s: owner %q, epoch %d, last state %q %s",
 			f.plan.Topology.FormatEndpoint(id), task.Owner, task.Epoch, task.Status.State, task.Status.Reason)
-		stopped = append(stopped, &checker.TaskStopped{Task: id, Detail: detail, IsDataUnavailable: f.hasTaskState(task, runner.StateDataUnavailable)})
+		stopped = append(stopped, &checker.TaskStopped{Task: id, Detail: detail, IsDataUnavailable: f.hasTaskState(task, taskstatus.DataUnavailable)})
 	}
 	return stopped
 }

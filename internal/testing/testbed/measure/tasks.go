@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/checker"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/testing/testbed/history"
 	"furrow.example/furrow/internal/testing/testbed/workload"
 )
@@ -103,7 +103,7 @@ func (t *TaskTable) Observe(record checker.Record) {
 			if id, found := t.resolveID(status.Task, status.Pipeline); found && status.Epoch >= t.tasks[id].Epoch {
 				t.setOwner(id, record.Node, status.Epoch)
 				t.tasks[id].Status, t.tasks[id].ReportedAt = status, record.Time
-				if status.State == runner.StateRunning {
+				if taskstatus.State(status.State) == taskstatus.Running {
 					t.tasks[id].WasRunningAt, t.tasks[id].runningEpoch = record.Time, status.Epoch
 				}
 			}

@@ -70,7 +70,7 @@ func (o *observer) recordStatus() {
 		if record, hasRecord := state.Task(owned.Task); hasRecord && hasPipeline {
 			status.Tasks = append(status.Tasks, history.TaskStatus{
 				Task: owned.Task.String(), Pipeline: pipeline.Spec.GetName(), Epoch: owned.Epoch,
-				State: owned.State, Reason: owned.Reason, Standby: record.Standby,
+				State: string(owned.State), Reason: owned.Reason, Standby: record.Standby,
 			})
 		}
 	}

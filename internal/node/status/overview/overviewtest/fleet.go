@@ -11,7 +11,7 @@ import (
 	"furrow.example/furrow/internal/node/controlplane/control/controltest"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/detector"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/node/status/health"
 	"furrow.example/furrow/internal/node/status/overview"
 	"furrow.example/furrow/internal/node/status/query"
@@ -182,15 +182,15 @@ func (fakeRunner) IsStandbyReady(ident.TaskID) bool { return true }
 
 func (fakeRunner) HasStandbyLaunchFailed(ident.TaskID) bool { return false }
 
-func (r fakeRunner) ListStatuses() (statuses []runner.TaskStatus) {
+func (r fakeRunner) ListStatuses() (statuses []taskstatus.Status) {
 	count := uint64(r.fleet.Now() * MessageRate / time.Second)
 	for _, task := range r.fleet.Authority.State().TasksOwnedBy(r.node) {
-		status := runner.TaskStatus{
-			Task: task.ID, Epoch: task.Epoch, State: runner.StateRunning, Replicas: []string{r.node, task.Standby, FormatNodeName(0)},
+		status := taskstatus.Status{
+			Task: task.ID, Epoch: task.Epoch, Condition: taskstatus.NewCondition(taskstatus.Running, ""), Replicas: []string{r.node, task.Standby, FormatNodeName(0)},
 			HasCounts: true, InputCount: count, OutputCount: count, BacklogCount: r.fleet.Backlogs[task.ID], RecoveryTime: RecoveryTime,
 		}
 		if reason, found := r.fleet.Failures[task.ID]; found {
-			status.State, status.Reason = runner.StateFailed, reason
+			status.Condition = taskstatus.NewCondition(taskstatus.Failed, reason)
 			status.InputCount, status.OutputCount = 0, 0
 		}
 		statuses = append(statuses, status)

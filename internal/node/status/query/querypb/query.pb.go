@@ -7,6 +7,7 @@
 package querypb
 
 import (
+	taskstatuspb "furrow.example/furrow/internal/node/dataplane/taskstatus/taskstatuspb"
 	v1 "furrow.example/furrow/proto/furrow/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -598,22 +599,24 @@ func (x *ReplicaSet) GetReplicas() []string {
 
 // TaskStatus is the encoding of health.TaskStatus.
 type TaskStatus struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Task              uint64                 `protobuf:"fixed64,1,opt,name=task,proto3" json:"task,omitempty"`
-	Epoch             uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	State             string                 `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
-	Reason            string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
-	Replicas          []string               `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	IsUnderReplicated bool                   `protobuf:"varint,6,opt,name=is_under_replicated,json=isUnderReplicated,proto3" json:"is_under_replicated,omitempty"`
-	InputCount        uint64                 `protobuf:"varint,7,opt,name=input_count,json=inputCount,proto3" json:"input_count,omitempty"`
-	OutputCount       uint64                 `protobuf:"varint,8,opt,name=output_count,json=outputCount,proto3" json:"output_count,omitempty"`
-	BacklogCount      uint64                 `protobuf:"varint,9,opt,name=backlog_count,json=backlogCount,proto3" json:"backlog_count,omitempty"`
-	RetainedBytes     int64                  `protobuf:"varint,10,opt,name=retained_bytes,json=retainedBytes,proto3" json:"retained_bytes,omitempty"`
-	HasCounts         bool                   `protobuf:"varint,11,opt,name=has_counts,json=hasCounts,proto3" json:"has_counts,omitempty"`
-	RecoveryMs        uint64                 `protobuf:"varint,12,opt,name=recovery_ms,json=recoveryMs,proto3" json:"recovery_ms,omitempty"`
-	StatelessRevision uint64                 `protobuf:"varint,13,opt,name=stateless_revision,json=statelessRevision,proto3" json:"stateless_revision,omitempty"`
-	KeyedRevision     uint64                 `protobuf:"varint,60,opt,name=keyed_revision,json=keyedRevision,proto3" json:"keyed_revision,omitempty"`
-	StatefulRevision  uint64                 `protobuf:"varint,61,opt,name=stateful_revision,json=statefulRevision,proto3" json:"stateful_revision,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Task   uint64                 `protobuf:"fixed64,1,opt,name=task,proto3" json:"task,omitempty"`
+	Epoch  uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	State  string                 `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	Reason string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Read it through taskstatus.DecodeCause.
+	Cause             taskstatuspb.Cause `protobuf:"varint,140,opt,name=cause,proto3,enum=furrow.taskstatus.v1.Cause" json:"cause,omitempty"`
+	Replicas          []string           `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	IsUnderReplicated bool               `protobuf:"varint,6,opt,name=is_under_replicated,json=isUnderReplicated,proto3" json:"is_under_replicated,omitempty"`
+	InputCount        uint64             `protobuf:"varint,7,opt,name=input_count,json=inputCount,proto3" json:"input_count,omitempty"`
+	OutputCount       uint64             `protobuf:"varint,8,opt,name=output_count,json=outputCount,proto3" json:"output_count,omitempty"`
+	BacklogCount      uint64             `protobuf:"varint,9,opt,name=backlog_count,json=backlogCount,proto3" json:"backlog_count,omitempty"`
+	RetainedBytes     int64              `protobuf:"varint,10,opt,name=retained_bytes,json=retainedBytes,proto3" json:"retained_bytes,omitempty"`
+	HasCounts         bool               `protobuf:"varint,11,opt,name=has_counts,json=hasCounts,proto3" json:"has_counts,omitempty"`
+	RecoveryMs        uint64             `protobuf:"varint,12,opt,name=recovery_ms,json=recoveryMs,proto3" json:"recovery_ms,omitempty"`
+	StatelessRevision uint64             `protobuf:"varint,13,opt,name=stateless_revision,json=statelessRevision,proto3" json:"stateless_revision,omitempty"`
+	KeyedRevision     uint64             `protobuf:"varint,60,opt,name=keyed_revision,json=keyedRevision,proto3" json:"keyed_revision,omitempty"`
+	StatefulRevision  uint64             `protobuf:"varint,61,opt,name=stateful_revision,json=statefulRevision,proto3" json:"stateful_revision,omitempty"`
 	// Absent at protocol version 1.
 	Health        *v1.Health     `protobuf:"bytes,50,opt,name=health,proto3" json:"health,omitempty"`
 	Consumers     []*v1.Consumer `protobuf:"bytes,51,rep,name=consumers,proto3" json:"consumers,omitempty"`
@@ -678,6 +681,13 @@ func (x *TaskStatus) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *TaskStatus) GetCause() taskstatuspb.Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return taskstatuspb.Cause(0)
 }
 
 func (x *TaskStatus) GetReplicas() []string {
@@ -782,7 +792,7 @@ var File_furrow_query_v1_query_proto protoreflect.FileDescriptor
 
 const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfurrow/query/v1/query.proto\x12\x0ffurrow.query.v1\x1a\x1afurrow/v1/health_api.proto\x1a\x19furrow/v1/spool_api.proto\x1a\x18furrow/v1/pipeline.proto\x1a\x1cfurrow/v1/task_log_api.proto\"\x9a\x01\n" +
+	"\x1bfurrow/query/v1/query.proto\x12\x0ffurrow.query.v1\x1a%furrow/taskstatus/v1/taskstatus.proto\x1a\x1afurrow/v1/health_api.proto\x1a\x19furrow/v1/spool_api.proto\x1a\x18furrow/v1/pipeline.proto\x1a\x1cfurrow/v1/task_log_api.proto\"\x9a\x01\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x124\n" +
@@ -836,13 +846,14 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x16\n" +
 	"\x06ballot\x18\x02 \x01(\x04R\x06ballot\x12\x18\n" +
 	"\acounter\x18\x03 \x01(\x04R\acounter\x12\x1a\n" +
-	"\breplicas\x18\x04 \x03(\tR\breplicas\"\x84\x05\n" +
+	"\breplicas\x18\x04 \x03(\tR\breplicas\"\xb8\x05\n" +
 	"\n" +
 	"TaskStatus\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\tR\x05state\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x1a\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x122\n" +
+	"\x05cause\x18\x8c\x01 \x01(\x0e2\x1b.furrow.taskstatus.v1.CauseR\x05cause\x12\x1a\n" +
 	"\breplicas\x18\x05 \x03(\tR\breplicas\x12.\n" +
 	"\x13is_under_replicated\x18\x06 \x01(\bR\x11isUnderReplicated\x12\x1f\n" +
 	"\vinput_count\x18\a \x01(\x04R\n" +
@@ -887,8 +898,9 @@ var file_furrow_query_v1_query_proto_goTypes = []any{
 	(*v1.PipelineSpec)(nil),  // 8: furrow.v1.PipelineSpec
 	(*v1.TaskLogs)(nil),      // 9: furrow.v1.TaskLogs
 	(*v1.Spool)(nil),         // 10: furrow.v1.Spool
-	(*v1.Health)(nil),        // 11: furrow.v1.Health
-	(*v1.Consumer)(nil),      // 12: furrow.v1.Consumer
+	(taskstatuspb.Cause)(0),  // 11: furrow.taskstatus.v1.Cause
+	(*v1.Health)(nil),        // 12: furrow.v1.Health
+	(*v1.Consumer)(nil),      // 13: furrow.v1.Consumer
 }
 var file_furrow_query_v1_query_proto_depIdxs = []int32{
 	1,  // 0: furrow.query.v1.Envelope.request:type_name -> furrow.query.v1.Request
@@ -901,13 +913,14 @@ var file_furrow_query_v1_query_proto_depIdxs = []int32{
 	3,  // 7: furrow.query.v1.Report.start_outcome:type_name -> furrow.query.v1.StartOutcome
 	10, // 8: furrow.query.v1.Report.spools:type_name -> furrow.v1.Spool
 	5,  // 9: furrow.query.v1.Report.replica_sets:type_name -> furrow.query.v1.ReplicaSet
-	11, // 10: furrow.query.v1.TaskStatus.health:type_name -> furrow.v1.Health
-	12, // 11: furrow.query.v1.TaskStatus.consumers:type_name -> furrow.v1.Consumer
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	11, // 10: furrow.query.v1.TaskStatus.cause:type_name -> furrow.taskstatus.v1.Cause
+	12, // 11: furrow.query.v1.TaskStatus.health:type_name -> furrow.v1.Health
+	13, // 12: furrow.query.v1.TaskStatus.consumers:type_name -> furrow.v1.Consumer
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_furrow_query_v1_query_proto_init() }

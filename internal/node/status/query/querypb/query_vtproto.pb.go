@@ -7,6 +7,7 @@ package querypb
 import (
 	binary "encoding/binary"
 	fmt "fmt"
+	taskstatuspb "furrow.example/furrow/internal/node/dataplane/taskstatus/taskstatuspb"
 	v1 "furrow.example/furrow/proto/furrow/v1"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -682,6 +683,13 @@ func (m *TaskStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Cause != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cause))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.StatefulRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StatefulRevision))
 		i--
@@ -1167,6 +1175,9 @@ func (m *TaskStatus) SizeVT() (n int) {
 	}
 	if m.StatefulRevision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StatefulRevision))
+	}
+	if m.Cause != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Cause))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2985,6 +2996,25 @@ func (m *TaskStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StatefulRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cause", wireType)
+			}
+			m.Cause = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Cause |= taskstatuspb.Cause(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

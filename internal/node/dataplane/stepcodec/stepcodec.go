@@ -1,0 +1,89 @@
+// Package stepcodec converts between logged steps and the calls of a task's code. The first run and the replay share it,
+// so that a message always has the same id.
+package stepcodec
+
+import (
+	"cmp"
+	"fmt"
+	"hash/crc32"
+	"time"
+
+	"furrow.example/furrow/internal/execution/executor"
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/spec"
+	"furrow.example/furrow/internal/node/dataplane/proxy"
+	"furrow.example/furrow/internal/node/dataplane/steplog"
+	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+	"furrow.example/furrow/task"
+)
+
+// DecodeInput returns the message of an upstream task, or the one that it has forwarded. control is not nil if the input
+// is meant for the runtime instead, and empty if it cannot be decoded.
+func DecodeInput(pipeline *furrowv1.PipelineSpec, input proxy.Input) (message task.Message, control *steplogpb.Control) {
+	if input.IsControl {
+		if control = new(steplogpb.Control); control.UnmarshalVT(input.Payload) != nil {
+			control.Reset()
+		}
+		if forwarded := control.GetForwarded(); forwarded != nil {
+			return task.Message{ID: forwarded.Id, Key: input.Key, Payload: forwarded.Payload, Stage: forwarded.Stage}, nil
+		}
+	}
+	stageName := spec.GetDefinedName(pipeline.Stages[input.Upstream.StageIndex()])
+	return task.Message{ID: input.ID, Key: input.Key, Payload: input.Payload, Stage: stageName}, control
+}
+
+// NewPublishedMessage includes the running hash in the id, because a producer may reuse the sequence number of a
+// message that was never acknowledged.
+func NewPublishedMessage(id ident.TaskID, published *steplogpb.Published) task.Message {
+	producer := published.Producer
+	messageID := fmt.Sprintf("%s/published/%s/%d/%08x", id, producer.GetName(), producer.GetSequence(), producer.GetHash()>>32)
+	if producer.GetIncarnation() != 0 {
+		messageID += fmt.Sprintf("-%d", producer.GetIncarnation())
+	}
+	return task.Message{ID: messageID, Key: string(published.Key), Payload: published.Payload}
+}
+
+// NewTimerMessage returns the message with which a timer of the task expires.
+func NewTimerMessage(id ident.TaskID, timer *steplogpb.Timer) task.Message {
+	key, name := steplog.DecodeTimerName(timer.Name)
+	return task.Message{ID: steplog.GetTimerID(id, timer), Key: key, Timer: name}
+}
+
+// GetMessageSize returns the bytes that message counts for in limits.
+func GetMessageSize(message task.Message) int {
+	return steplog.Message{Key: message.Key, Payload: message.Payload}.Size()
+}
+
+// DecodeStep returns the call that replays a logged step.
+func DecodeStep(record steplog.Record, message task.Message) executor.Step {
+	step := executor.Step{
+		Message:  message,
+		Time:     time.Unix(0, record.Step.UnixNanoseconds).UTC(),
+		Seed:     record.Step.Seed,
+		Epoch:    record.Epoch + record.Step.TokenOffset,
+		IsReplay: true,
+		Logged:   DecodeEvidence(record.Step),
+	}
+	for _, recorded := range record.Step.RecordedValues {
+		step.Records = append(step.Records, executor.Record{Value: recorded.Value, Error: string(recorded.Error)})
+	}
+	return step
+}
+
+// ComputeRuntimeChecksum returns the logged form of executor.Traits.Runtime.
+func ComputeRuntimeChecksum(runtime string) uint32 { return crc32.ChecksumIEEE([]byte(runtime)) }
+
+// EncodeEvidence stores in step the evidence of its first run on runtime.
+func EncodeEvidence(step *steplogpb.Step, evidence executor.Evidence, runtime string) {
+	step.SnapshotCount, step.EffectsChecksum, step.StateChecksum = evidence.SnapshotCount, evidence.EffectsChecksum, evidence.StateChecksum
+	step.RuntimeChecksum = ComputeRuntimeChecksum(runtime)
+}
+
+// DecodeEvidence is the inverse of EncodeEvidence.
+func DecodeEvidence(step *steplogpb.Step) executor.Evidence {
+	return executor.Evidence{
+		SnapshotCount: step.SnapshotCount, EffectsChecksum: step.EffectsChecksum, StateChecksum: cmp.Or(step.StateChecksum, step.PartialStateChecksum),
+		IsChecksumPartial: step.PartialStateChecksum != 0,
+	}
+}

@@ -1,0 +1,190 @@
+package stepper
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+
+	"furrow.example/furrow/internal/base/stablequote"
+	"furrow.example/furrow/internal/execution/executor"
+	"furrow.example/furrow/internal/model/spec"
+	"furrow.example/furrow/internal/node/dataplane/keyedstate"
+	"furrow.example/furrow/internal/node/dataplane/steplog"
+	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
+	"furrow.example/furrow/internal/node/dataplane/taskcode"
+)
+
+// codeOperator is the common part of the operators that call a handler.
+type codeOperator struct {
+	*Stepper
+	withoutSnapshot
+	instance *taskcode.Instance
+}
+
+func (o *codeOperator) Prepare() Readiness {
+	if !o.token.prepareToken() {
+		return NotReady
+	}
+	return ReadyForBatch
+}
+
+func (o *codeOperator) AcceptState(step *Step, state *steplogpb.MovedState) {
+	o.Appender.State().RenameDuplicateTimers(state.Timers)
+	step.Writes, step.Logged.TimerChanges = state.Entries, state.Timers
+	o.Env.LogEvent("moved state received")
+}
+
+// Close does nothing, because the host closes the instance.
+func (*codeOperator) Close() {}
+
+// newCalls draws the determinants of the steps of batch.
+func (o *codeOperator) newCalls(batch []*Step, limit executor.BatchLimit) []executor.Step {
+	calls := make([]executor.Step, len(batch))
+	wallTime := time.Unix(0, o.Env.Clock.WallTime().UnixNano()).UTC() // As a replay will see it.
+	token, ballot, readers := o.token.useToken(), o.Log.Ballot(), o.Router.ListReaders()
+	for index, pending := range batch {
+		calls[index] = executor.Step{Message: pending.Message, Time: wallTime, Seed: o.Env.Random.Uint64(), Epoch: token, Ballot: ballot, Readers: readers}
+	}
+	calls[0].Limit = limit
+	return calls
+}
+
+// callResults is the return of one call of the handler.
+type callResults struct {
+	calls       []executor.Step
+	results     []executor.Result
+	err         error
+	handlerTime time.Duration
+}
+
+// callHandler passes onReturn the results of calls. If the instance had ended before them, it calls done instead.
+func (o *codeOperator) callHandler(calls []executor.Step, done func(Outcome), onReturn func(callResults)) {
+	startTime := o.Env.Clock.Now()
+	o.instance.Process(calls, func(results []executor.Result, err error) {
+		if errors.Is(err, executor.ErrEndedWhileIdle) {
+			done(Outcome{Err: err})
+			return
+		}
+		o.Env.ScheduleAdvance()
+		onReturn(callResults{calls: calls, results: results, err: err, handlerTime: o.Env.Clock.Now() - startTime})
+	})
+}
+
+// encodeResults adds the effects to the steps of batch. encodeState first adds what depends on the kind of the code.
+func (o *codeOperator) encodeResults(batch []*Step, returned callResults, encodeState func(*Step, *executor.Step, *executor.Result)) Outcome {
+	outcome := Outcome{Completed: make([]*Step, 0, len(returned.results)), HandlerTime: returned.handlerTime, Err: returned.err}
+	if errors.Is(returned.err, executor.ErrBatchTooLarge) {
+		outcome.Err = errRestart
+	} else if returned.err != nil {
+		outcome.Failed = batch[len(returned.results)]
+	}
+	for index := range returned.results {
+		pending, call, result := batch[index], &returned.calls[index], &returned.results[index]
+		if result.IsSkipped {
+			outcome.Skipped = append(outcome.Skipped, pending)
+			continue
+		}
+		outcome.Completed, outcome.ChecksumTime = append(outcome.Completed, pending), outcome.ChecksumTime+result.Evidence.ChecksumDuration
+		step := pending.Logged
+		step.Outputs, step.UnixNanoseconds, step.TokenOffset = o.encodeOutputs(result.Outputs), call.Time.UnixNano(), call.Epoch-o.Log.Epoch()
+		encodeState(pending, call, result)
+		o.encodeTimers(step, call.Message.ID, result.Timers)
+	}
+	return outcome
+}
+
+// encodeOutputs allocates all outputs with their first routes at once: a step may have task.MaxStepEffects of them.
+func (o *codeOperator) encodeOutputs(outputs []executor.Output) []*steplogpb.Output {
+	storage := make([]struct {
+		output     steplogpb.Output
+		firstRoute steplogpb.Route
+		routes     [1]*steplogpb.Route
+	}, len(outputs))
+	encoded := make([]*steplogpb.Output, len(outputs))
+	for index, output := range outputs {
+		slot := &storage[index]
+		slot.output.Key, slot.output.Payload, slot.output.Routes = []byte(output.Key), output.Payload, slot.routes[:0]
+		route := &slot.firstRoute
+		o.Router.VisitEdges(output.Stage, output.Key, func(edge steplog.Edge) {
+			if len(slot.output.Routes) > 0 {
+				route = &steplogpb.Route{}
+			}
+			route.Edge, slot.output.Routes = uint32(edge), append(slot.output.Routes, route)
+		})
+		encoded[index] = &slot.output
+	}
+	return encoded
+}
+
+func (o *codeOperator) encodeTimers(step *steplogpb.Step, messageID string, changes []executor.TimerChange) {
+	for _, change := range changes {
+		for _, duplicate := range o.Appender.State().ListDuplicateTimers(change.Name) {
+			step.TimerChanges = append(step.TimerChanges, &steplogpb.TimerChange{Name: duplicate, IsCanceled: true})
+		}
+		step.TimerChanges = append(step.TimerChanges, &steplogpb.TimerChange{Name: change.Name, DelayNanoseconds: int64(change.Delay), IsCanceled: change.IsCanceled})
+	}
+	o.cancelTimersOfOtherKind(step)
+	o.assignTimerIDs(step, messageID)
+}
+
+// assignTimerIDs derives the ids of the timers that step sets from that of its message. A timer can expire before
+// step has committed, and a failover then repeats both at other log indexes.
+func (o *codeOperator) assignTimerIDs(step *steplogpb.Step, messageID string) {
+	if len(step.TimerChanges) == 0 {
+		return
+	}
+	stageName := spec.GetDefinedName(o.Env.GetStage())
+	for _, change := range step.TimerChanges {
+		if !change.IsCanceled {
+			_, name := steplog.DecodeTimerName(change.Name)
+			digest := sha256.Sum256(stablequote.Append(stablequote.Append(stablequote.Append(nil, stageName), messageID), change.Name))
+			change.MessageId = fmt.Sprintf("%x/timer/%.32s/%x", o.Env.ID.Pipeline(), name, digest[:12])
+		}
+	}
+}
+
+// cancelTimersOfOtherKind lets step replace or cancel the timers without a key that were set before an update between
+// keyed and stateless code, which log different names for them.
+func (o *codeOperator) cancelTimersOfOtherKind(step *steplogpb.Step) {
+	for _, change := range step.TimerChanges {
+		key, otherName := steplog.DecodeTimerName(change.Name)
+		if otherName == change.Name {
+			otherName = steplog.EncodeTimerName("", otherName)
+		}
+		if key == "" && o.Appender.State().HasTimer(otherName) && steplog.IsKeyedTimer(otherName) != steplog.IsKeyedTimer(change.Name) {
+			step.TimerChanges = append(step.TimerChanges, &steplogpb.TimerChange{Name: otherName, IsCanceled: true})
+		}
+	}
+}
+
+// statelessOperator runs a handler without state. Its steps are never replayed.
+type statelessOperator struct{ codeOperator }
+
+func (*statelessOperator) GetKind() steplogpb.CodeKind { return steplogpb.CodeKind_CODE_KIND_STATELESS }
+
+func (o *statelessOperator) Run(batch []*Step, limit executor.BatchLimit, done func(Outcome)) {
+	o.callHandler(o.newCalls(batch, limit), done, func(returned callResults) {
+		done(o.encodeResults(batch, returned, func(*Step, *executor.Step, *executor.Result) {}))
+	})
+}
+
+// keyedOperator runs a handler whose state is in the log. Its steps log their writes, and are never replayed.
+type keyedOperator struct{ codeOperator }
+
+func (*keyedOperator) GetKind() steplogpb.CodeKind { return steplogpb.CodeKind_CODE_KIND_KEYED }
+
+func (o *keyedOperator) Run(batch []*Step, limit executor.BatchLimit, done func(Outcome)) {
+	calls := o.newCalls(batch, limit)
+	for index := range calls {
+		calls[index].Store = o.Keyed
+	}
+	o.callHandler(calls, done, func(returned callResults) { done(o.encodeResults(batch, returned, encodeKeyedEffects)) })
+}
+
+func encodeKeyedEffects(pending *Step, call *executor.Step, result *executor.Result) {
+	pending.Writes = keyedstate.EncodeWrites(call.Message.Key, result.Writes)
+	for index, change := range result.Timers {
+		result.Timers[index].Name = steplog.EncodeTimerName(call.Message.Key, change.Name)
+	}
+}

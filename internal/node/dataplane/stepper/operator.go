@@ -1,0 +1,81 @@
+package stepper
+
+import (
+	"errors"
+	"time"
+
+	"furrow.example/furrow/internal/execution/executor"
+	"furrow.example/furrow/internal/node/dataplane/retention"
+	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
+	"furrow.example/furrow/task"
+)
+
+// Operator is one kind of stage. A Machine calls it on the event loop, and only while no earlier call is pending.
+type Operator interface {
+	// GetKind returns which state the operator has. Steps of CODE_KIND_STATEFUL need replay; all others release their inputs.
+	GetKind() steplogpb.CodeKind
+	// Prepare tells which inputs the next Run may have. After NotReady, the operator must cause another advance of the task.
+	Prepare() Readiness
+	// Run completes the steps of batch, and calls done once, possibly before it returns. A call of the task's code should end at limit.
+	Run(batch []*Step, limit executor.BatchLimit, done func(Outcome))
+	// AcceptState completes a step whose input is state that a rescaled task has sent.
+	AcceptState(step *Step, state *steplogpb.MovedState)
+	// TakeSnapshot passes done the state after the last logged step, with at most maxFirstBytes in its first record.
+	TakeSnapshot(maxFirstBytes int, done func(retention.Snapshot, error))
+	// Close ends the pending call without its callback.
+	Close()
+}
+
+// Readiness is the result of Operator.Prepare.
+type Readiness uint8
+
+// The values of Readiness.
+const (
+	NotReady Readiness = iota
+	ReadyForBatch
+	ReadyForOneInput
+	// ReadyWithoutInput means that Run gets no input, and creates steps itself.
+	ReadyWithoutInput
+)
+
+// Step is an input that was chosen for a step, and is not logged yet.
+type Step struct {
+	Message task.Message
+	// Logged has only the identity of the input, until the operator adds the effects.
+	Logged *steplogpb.Step
+	// Writes holds the changes of keyed state that the operator adds.
+	Writes []*steplogpb.KeyedWrite
+
+	// control is not nil if the input is meant for the runtime.
+	control *steplogpb.Control
+	// timer is the entry of the timer queue, if the step follows another timer in its batch, and can thus be skipped.
+	timer *queuedTimer
+	// attemptCount is the number of failed attempts so far.
+	attemptCount uint32
+}
+
+// Outcome is the result of Operator.Run. Its zero value changes nothing.
+type Outcome struct {
+	// Completed holds the steps to log, in their order. Skipped holds the inputs that are still pending.
+	Completed, Skipped []*Step
+	// Snapshot, if not nil, follows the only completed step, and commits with it.
+	Snapshot *retention.Snapshot
+	// Append, if not nil, logs the completed steps instead of the Machine, once they fit on the disks.
+	Append func()
+	// HandlerTime is the duration of the call of the task's code. It includes ChecksumTime.
+	HandlerTime, ChecksumTime time.Duration
+
+	// Err ends the instance after the completed steps. It uses an attempt of Failed, unless that is nil.
+	Err    error
+	Failed *Step
+}
+
+// errRestart is the Outcome.Err of an instance that has not failed, but cannot continue.
+var errRestart = errors.New("the instance is ahead of the log")
+
+// withoutSnapshot completes an Operator whose state is in the log, if it has any.
+type withoutSnapshot struct{}
+
+func (withoutSnapshot) TakeSnapshot(_ int, done func(retention.Snapshot, error)) {
+	done(retention.Snapshot{}, nil)
+}
