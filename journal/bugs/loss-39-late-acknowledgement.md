@@ -25,9 +25,11 @@ A stream does the same before it sends the layout of a new revision, as an indep
 so keepalives continue. It costs one request for each stream and update, and delays the layout by that, or by 2 s if the task does not answer.
 `TestOnlyAStreamWhoseCursorWasDeletedGetsNoNewLayout` covers it. Five pipelines on real processes also no longer showed the bug.
 
-**What remains after an update.** If all tasks that the consumer knows are gone or unavailable, none can report the deletion, and the consumer subscribes
-to the new ones. So does one that is deleted between the check and its subscription. Nothing is lost, and a second deletion removes it.
-`TestDeletedConsumerGetsNoCursorAfterAllItsTasksAreGone` shows the case, as an expected failure.
+**When all its tasks are gone or unavailable,** none can report the deletion. From protocol 4, the node therefore records each deletion's scope in the pipeline's record,
+with the task groups that no longer existed. A `Fetch` or a stream whose cursor index is below that scope, or in such a group, is refused before it learns of other tasks
+(`TestDeletedConsumerGetsNoCursorAfterAllItsTasksAreGone`). The record is proposed after the deletion and for a day, so a deletion still needs no quorum; the update that
+would expose the bug needs one too. Only a record's proof refuses a consumer: the indexes of an earlier cluster generation do not count, and neither does a task that is merely absent from the scope.
+A pipeline keeps 64 deletions. Beyond those, or if the node restarts before a quorum returns, the cursor can still return; nothing is lost, and a second deletion removes it.
 
 **Failed attempt.** A model developer built the reviewer's second proposal: a subscription to the task of a later update says that it is inherited, and a task whose inheritance is complete
 refuses it if it has no cursor. That satisfied this test, and stopped a suspended `consume` on real processes. But a missing cursor is no proof of a deletion:
@@ -36,4 +38,4 @@ refuses it if it has no cursor. That satisfied this test, and stopped a suspende
 - Restricted to task groups of the same stage, it still refused consumers that nobody had deleted in 4 of 150 simulated histories, all of which removed a stage and added it again.
 - An update before protocol 3 passes on no consumers, and an unfinished inheritance must accept every consumer, so that they continue without a quorum.
 
-A running consumer that fails is worse than a cursor that returns, so the change was undone. A proof would be a record of each deletion in the control state, and deleting would then need a quorum.
+A running consumer that fails is worse than a cursor that returns, so the change was undone.

@@ -73,7 +73,7 @@ func (s *server) DeleteConsumer(
 	if request.Msg.GetIsPreparation() {
 		scope, err := readDeletionScope(ctx, tasks, s.readAvailableIndex)
 		addOrphanScope(scope, pipeline, request.Msg)
-		return buildResponse(&furrowv1.DeleteConsumerResponse{Scope: scope}, err)
+		return buildResponse(&furrowv1.DeleteConsumerResponse{Scope: scope}, cmp.Or(err, s.addDeletedGroups(ctx, scope, pipeline)))
 	}
 	if request.Msg.GetScope() == nil {
 		return nil, errMissingScope
@@ -88,13 +88,19 @@ func (s *server) DeleteConsumer(
 		})
 	})
 	if err == nil {
+		s.recordConsumerDeletion(ctx, pipeline, tasks, request.Msg)
 		err = s.deleteOrphanedConsumer(ctx, pipeline.ID, request.Msg)
 	}
 	return buildResponse(&furrowv1.DeleteConsumerResponse{}, cmp.Or(err, checkScopeComplete(request.Msg.GetScope())))
 }
 
-// checkCursor returns an error only if task reports within partitionTimeout that the cursor with cursorIndex was deleted.
+// checkCursor returns an error only if the pipeline's record, or task within partitionTimeout, reports that the cursor with
+// cursorIndex was deleted.
 func (s *server) checkCursor(ctx context.Context, task ident.TaskID, output gateway.Output, consumer string, cursorIndex uint64) error {
+	cursorIndexes := map[ident.TaskID]uint64{task: cursorIndex}
+	if err := s.checkRecordedDeletions(ctx, task.Pipeline(), consumer, output == gateway.OutputDeadLetters, cursorIndexes); isCursorRefusal(err) {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, partitionTimeout)
 	defer cancel()
 	err := s.awaitCompletion(ctx, func(done func(error)) func() {

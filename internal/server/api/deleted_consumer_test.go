@@ -3,6 +3,8 @@ package api
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,7 +17,6 @@ import (
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
 	"furrow.example/furrow/internal/server/api/wire"
-	"furrow.example/furrow/internal/testing/knownbug"
 	"furrow.example/furrow/internal/testing/virtualtime"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
@@ -97,20 +98,41 @@ func TestOnlyAStreamWhoseCursorWasDeletedGetsNoNewLayout(t *testing.T) {
 }
 
 func TestDeletedConsumerGetsNoCursorAfterAllItsTasksAreGone(t *testing.T) {
-	var err error
-	virtualtime.RunTest(t, func(t *testing.T) {
-		cluster, pipeline := startTwoStagePipeline(t, 1)
-		ctx, s := serveInVirtualTime(t, cluster)
-		request := &furrowv1.FetchRequest{Pipeline: "survey", Consumer: "reader"}
-		response, firstErr := s.Fetch(ctx, connect.NewRequest(request))
-		require.NoError(t, firstErr)
-		request.CursorIndexes = response.Msg.GetCursorIndexes()
-		deleteReader(ctx, t, s)
-		updatePipeline(ctx, t, s, pipeline.ID, fmt.Sprintf(twoStageFormat, 2))
-		time.Sleep(10 * time.Second)
-		_, err = s.Fetch(ctx, connect.NewRequest(request))
-	})
-	knownbug.ExpectFailure(t, "LOSS-39", isCursorRefusal(err))
+	for _, isDeletedFirst := range []bool{true, false} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			cluster, pipeline := startTwoStagePipeline(t, 1)
+			ctx, s := serveInVirtualTime(t, cluster)
+			request := &furrowv1.FetchRequest{Pipeline: "survey", Consumer: "reader"}
+			fetch := func() error {
+				response, err := s.Fetch(ctx, connect.NewRequest(request))
+				if err == nil {
+					request.CursorIndexes = response.Msg.GetCursorIndexes()
+				}
+				return err
+			}
+			require.NoError(t, fetch())
+			if isDeletedFirst {
+				deleteReader(ctx, t, s)
+			}
+			updatePipeline(ctx, t, s, pipeline.ID, fmt.Sprintf(twoStageFormat, 2))
+			time.Sleep(10 * time.Second)
+			if !isDeletedFirst {
+				deleteReader(ctx, t, s)
+			}
+			require.True(t, isCursorRefusal(fetch()))
+
+			session, err := s.openConsumeSession(ctx, &furrowv1.ConsumeStreamRequest{
+				Consumer: "reader", CursorIndex: slices.Max(slices.Collect(maps.Values(request.CursorIndexes))),
+				Task: &furrowv1.TaskReference{PipelineId: uint64(pipeline.ID), Stage: "b", GroupIndex: new(uint32(1))},
+			})
+			require.NoError(t, err)
+			require.Nil(t, findResponse(t, session, func(response *furrowv1.ConsumeStreamResponse) bool { return response.GetLayout() != nil }))
+
+			request.CursorIndexes = nil
+			require.NoError(t, fetch(), "a new run may use the name")
+			require.NoError(t, fetch())
+		})
+	}
 }
 
 func TestConsumerMayFetchAnotherStageWithItsCursorIndexes(t *testing.T) {

@@ -82,6 +82,9 @@ func (s *server) Fetch(
 	if err != nil {
 		return nil, err
 	}
+	if err := s.checkFetchedCursors(ctx, pipeline, request.Msg); err != nil {
+		return nil, err
+	}
 	hasLiveOwner, err := s.findLiveOwners(ctx, tasks)
 	if err != nil {
 		return nil, err

@@ -24,10 +24,16 @@ func (s *server) requireUpgradedState(ctx context.Context) error {
 	return err
 }
 
+func (s *server) hasProtocol4(ctx context.Context) (bool, error) {
+	return awaitResult(ctx, s, func(done func(bool, error)) func() {
+		done(s.node.Control.State().HasProtocol4(), nil)
+		return nil
+	})
+}
+
 // restrictNewPrograms returns the form of definition that replaces that of current.
 func (s *server) restrictNewPrograms(ctx context.Context, definition *furrowv1.PipelineSpec, current *controlstate.Pipeline) (*furrowv1.PipelineSpec, error) {
-	var hasProtocol4 bool
-	if err := s.loop.Call(ctx, func() { hasProtocol4 = s.node.Control.State().HasProtocol4() }); err != nil || !hasProtocol4 {
+	if hasProtocol4, err := s.hasProtocol4(ctx); err != nil || !hasProtocol4 {
 		return definition, err
 	}
 	storedStages := slices.Clone(current.Spec.GetStages())

@@ -1291,7 +1291,9 @@ func (x *DeleteConsumerResponse) GetScope() *DeletionScope {
 type DeletionScope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The next log index of each task, by task id.
-	LogIndexes    map[uint64]uint64 `protobuf:"bytes,1,rep,name=log_indexes,json=logIndexes,proto3" json:"log_indexes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	LogIndexes map[uint64]uint64 `protobuf:"bytes,1,rep,name=log_indexes,json=logIndexes,proto3" json:"log_indexes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// For a consumer, the indexes of the task groups that no longer existed.
+	DeletedGroups []uint32 `protobuf:"varint,180,rep,packed,name=deleted_groups,json=deletedGroups,proto3" json:"deleted_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1329,6 +1331,13 @@ func (*DeletionScope) Descriptor() ([]byte, []int) {
 func (x *DeletionScope) GetLogIndexes() map[uint64]uint64 {
 	if x != nil {
 		return x.LogIndexes
+	}
+	return nil
+}
+
+func (x *DeletionScope) GetDeletedGroups() []uint32 {
+	if x != nil {
+		return x.DeletedGroups
 	}
 	return nil
 }
@@ -2012,10 +2021,11 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\x0eis_preparation\x18\x05 \x01(\bR\risPreparation\x12.\n" +
 	"\x05scope\x18\x06 \x01(\v2\x18.furrow.v1.DeletionScopeR\x05scope\"H\n" +
 	"\x16DeleteConsumerResponse\x12.\n" +
-	"\x05scope\x18\x01 \x01(\v2\x18.furrow.v1.DeletionScopeR\x05scope\"\x99\x01\n" +
+	"\x05scope\x18\x01 \x01(\v2\x18.furrow.v1.DeletionScopeR\x05scope\"\xc1\x01\n" +
 	"\rDeletionScope\x12I\n" +
 	"\vlog_indexes\x18\x01 \x03(\v2(.furrow.v1.DeletionScope.LogIndexesEntryR\n" +
-	"logIndexes\x1a=\n" +
+	"logIndexes\x12&\n" +
+	"\x0edeleted_groups\x18\xb4\x01 \x03(\rR\rdeletedGroups\x1a=\n" +
 	"\x0fLogIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd4\x01\n" +

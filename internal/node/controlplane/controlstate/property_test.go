@@ -28,6 +28,7 @@ func listOperations() []Operation {
 			UpdatePipeline{id, 1, newSpecWithCode("b"), nil, nil}, UpdatePipeline{id, 2, newSpecWithCode("c"), nil, nil}, SetMinRevision{task, 1, 2},
 			UpdatePipeline{id, 1, newSpec("p", 3), nil, nil}, ReleaseTask{Task: task},
 			SetPaused{id, true}, DeletePipeline{id}, ReadPipeline{id},
+			RecordConsumerDeletion{id, "c", false, map[ident.TaskID]uint64{task: 5}, []uint32{1}},
 			SetImport{task, 7, 1, false}, SetImport{task, 7, 1, true}, ReportConsumers{Task: task}, ReportDeadLetters{task}, EndTask{task},
 			SetOrphanedConsumer{task, &controlstatepb.InheritedConsumer{Name: "c"}, false},
 			Assign{task, 0, upMember, "b", "c", false, false}, Assign{task, 1, downMember, "a", "", false, false}, Assign{task, 1, upMember, "b", "", true, false},

@@ -40,21 +40,22 @@ func decodeNode(encoded *controlstatepb.Node) *Node {
 func (p *Pipeline) encode() *controlstatepb.Pipeline {
 	return &controlstatepb.Pipeline{
 		Id: uint64(p.ID), Spec: p.Spec, Revision: p.Revision, IsPaused: p.IsPaused, Version: p.Version,
-		CodeRevisions: p.CodeRevisions, RetiredCode: p.RetiredCode, Layout: p.Layout, Imports: p.Imports,
+		CodeRevisions: p.CodeRevisions, RetiredCode: p.RetiredCode, Layout: p.Layout, Imports: p.Imports, ConsumerDeletions: p.ConsumerDeletions,
 	}
 }
 
 func decodePipeline(encoded *controlstatepb.Pipeline) *Pipeline {
 	return &Pipeline{
-		ID:            ident.PipelineID(encoded.GetId()),
-		Spec:          encoded.GetSpec(),
-		Layout:        encoded.GetLayout(),
-		Imports:       encoded.GetImports(),
-		Revision:      encoded.GetRevision(),
-		CodeRevisions: encoded.GetCodeRevisions(),
-		RetiredCode:   encoded.GetRetiredCode(),
-		IsPaused:      encoded.GetIsPaused(),
-		Version:       encoded.GetVersion(),
+		ID:                ident.PipelineID(encoded.GetId()),
+		Spec:              encoded.GetSpec(),
+		Layout:            encoded.GetLayout(),
+		Imports:           encoded.GetImports(),
+		ConsumerDeletions: encoded.GetConsumerDeletions(),
+		Revision:          encoded.GetRevision(),
+		CodeRevisions:     encoded.GetCodeRevisions(),
+		RetiredCode:       encoded.GetRetiredCode(),
+		IsPaused:          encoded.GetIsPaused(),
+		Version:           encoded.GetVersion(),
 	}
 }
 

@@ -70,6 +70,8 @@ type Pipeline struct {
 	Layout *controlstatepb.Layout
 	// Imports holds the last import of state into each task that has had one.
 	Imports []*controlstatepb.StateImport
+	// ConsumerDeletions holds the latest ones, oldest first. See consumer_deletions.go.
+	ConsumerDeletions []*controlstatepb.ConsumerDeletion
 	// Revision starts at 1 and is raised by UpdatePipeline.
 	Revision uint64
 	// CodeRevisions holds, for each stage, the revision since which it has had its code. If empty, that is Revision.

@@ -72,6 +72,8 @@ func decodeOperation(encoded *controlstatepb.Operation) Operation {
 		return ReportDeadLetters{Task: ident.TaskID(kind.ReportDeadLetters)}
 	case *controlstatepb.Operation_SetOrphanedConsumer:
 		return decodeSetOrphanedConsumer(kind.SetOrphanedConsumer)
+	case *controlstatepb.Operation_RecordConsumerDeletion:
+		return decodeConsumerDeletion(kind.RecordConsumerDeletion)
 	case *controlstatepb.Operation_EndTask:
 		return EndTask{Task: ident.TaskID(kind.EndTask)}
 	case *controlstatepb.Operation_SetImport:

@@ -169,6 +169,7 @@ type Operation struct {
 	//	*Operation_SetRecovery
 	//	*Operation_CancelDrain
 	//	*Operation_SetSpoolDisk
+	//	*Operation_RecordConsumerDeletion
 	//	*Operation_SetFadeTimeoutMs
 	Kind isOperation_Kind `protobuf_oneof:"kind"`
 	// Further arguments of release_task.
@@ -449,6 +450,15 @@ func (x *Operation) GetSetSpoolDisk() *SetSpoolDisk {
 	return nil
 }
 
+func (x *Operation) GetRecordConsumerDeletion() *ConsumerDeletion {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_RecordConsumerDeletion); ok {
+			return x.RecordConsumerDeletion
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetSetFadeTimeoutMs() uint32 {
 	if x != nil {
 		if x, ok := x.Kind.(*Operation_SetFadeTimeoutMs); ok {
@@ -580,6 +590,10 @@ type Operation_SetSpoolDisk struct {
 	SetSpoolDisk *SetSpoolDisk `protobuf:"bytes,32,opt,name=set_spool_disk,json=setSpoolDisk,proto3,oneof"`
 }
 
+type Operation_RecordConsumerDeletion struct {
+	RecordConsumerDeletion *ConsumerDeletion `protobuf:"bytes,180,opt,name=record_consumer_deletion,json=recordConsumerDeletion,proto3,oneof"`
+}
+
 type Operation_SetFadeTimeoutMs struct {
 	SetFadeTimeoutMs uint32 `protobuf:"varint,100,opt,name=set_fade_timeout_ms,json=setFadeTimeoutMs,proto3,oneof"`
 }
@@ -635,6 +649,8 @@ func (*Operation_SetRecovery) isOperation_Kind() {}
 func (*Operation_CancelDrain) isOperation_Kind() {}
 
 func (*Operation_SetSpoolDisk) isOperation_Kind() {}
+
+func (*Operation_RecordConsumerDeletion) isOperation_Kind() {}
 
 func (*Operation_SetFadeTimeoutMs) isOperation_Kind() {}
 
@@ -1592,10 +1608,11 @@ type Pipeline struct {
 	// Only in UpdatePipeline.
 	Consumers []*Consumers `protobuf:"bytes,61,rep,name=consumers,proto3" json:"consumers,omitempty"`
 	// Only in UpdatePipeline.
-	KeptStages    []uint32       `protobuf:"varint,63,rep,packed,name=kept_stages,json=keptStages,proto3" json:"kept_stages,omitempty"`
-	Imports       []*StateImport `protobuf:"bytes,62,rep,name=imports,proto3" json:"imports,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeptStages        []uint32            `protobuf:"varint,63,rep,packed,name=kept_stages,json=keptStages,proto3" json:"kept_stages,omitempty"`
+	Imports           []*StateImport      `protobuf:"bytes,62,rep,name=imports,proto3" json:"imports,omitempty"`
+	ConsumerDeletions []*ConsumerDeletion `protobuf:"bytes,180,rep,name=consumer_deletions,json=consumerDeletions,proto3" json:"consumer_deletions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Pipeline) Reset() {
@@ -1705,6 +1722,109 @@ func (x *Pipeline) GetImports() []*StateImport {
 	return nil
 }
 
+func (x *Pipeline) GetConsumerDeletions() []*ConsumerDeletion {
+	if x != nil {
+		return x.ConsumerDeletions
+	}
+	return nil
+}
+
+// ConsumerDeletion covers the cursors that were deleted under one name. It needs protocol version 4.
+type ConsumerDeletion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Consumer      string                 `protobuf:"bytes,1,opt,name=consumer,proto3" json:"consumer,omitempty"`
+	IsDeadLetters bool                   `protobuf:"varint,2,opt,name=is_dead_letters,json=isDeadLetters,proto3" json:"is_dead_letters,omitempty"`
+	// As in furrow.v1.DeletionScope, sorted by task.
+	Tasks         []uint64 `protobuf:"fixed64,3,rep,packed,name=tasks,proto3" json:"tasks,omitempty"`
+	LogIndexes    []uint64 `protobuf:"varint,4,rep,packed,name=log_indexes,json=logIndexes,proto3" json:"log_indexes,omitempty"`
+	DeletedGroups []uint32 `protobuf:"varint,5,rep,packed,name=deleted_groups,json=deletedGroups,proto3" json:"deleted_groups,omitempty"`
+	// The cluster generation to which log_indexes refer.
+	Generation uint64 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Only in the operation.
+	Pipeline      uint64 `protobuf:"varint,7,opt,name=pipeline,proto3" json:"pipeline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConsumerDeletion) Reset() {
+	*x = ConsumerDeletion{}
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConsumerDeletion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConsumerDeletion) ProtoMessage() {}
+
+func (x *ConsumerDeletion) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConsumerDeletion.ProtoReflect.Descriptor instead.
+func (*ConsumerDeletion) Descriptor() ([]byte, []int) {
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ConsumerDeletion) GetConsumer() string {
+	if x != nil {
+		return x.Consumer
+	}
+	return ""
+}
+
+func (x *ConsumerDeletion) GetIsDeadLetters() bool {
+	if x != nil {
+		return x.IsDeadLetters
+	}
+	return false
+}
+
+func (x *ConsumerDeletion) GetTasks() []uint64 {
+	if x != nil {
+		return x.Tasks
+	}
+	return nil
+}
+
+func (x *ConsumerDeletion) GetLogIndexes() []uint64 {
+	if x != nil {
+		return x.LogIndexes
+	}
+	return nil
+}
+
+func (x *ConsumerDeletion) GetDeletedGroups() []uint32 {
+	if x != nil {
+		return x.DeletedGroups
+	}
+	return nil
+}
+
+func (x *ConsumerDeletion) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ConsumerDeletion) GetPipeline() uint64 {
+	if x != nil {
+		return x.Pipeline
+	}
+	return 0
+}
+
 // StageCode is the spec that a stage had during a range of revisions, in which its code did not change.
 type StageCode struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1718,7 +1838,7 @@ type StageCode struct {
 
 func (x *StageCode) Reset() {
 	*x = StageCode{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[17]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1850,7 @@ func (x *StageCode) String() string {
 func (*StageCode) ProtoMessage() {}
 
 func (x *StageCode) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[17]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1863,7 @@ func (x *StageCode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageCode.ProtoReflect.Descriptor instead.
 func (*StageCode) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{17}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StageCode) GetStageIndex() uint32 {
@@ -1786,7 +1906,7 @@ type TaskList struct {
 
 func (x *TaskList) Reset() {
 	*x = TaskList{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[18]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1918,7 @@ func (x *TaskList) String() string {
 func (*TaskList) ProtoMessage() {}
 
 func (x *TaskList) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[18]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1931,7 @@ func (x *TaskList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskList.ProtoReflect.Descriptor instead.
 func (*TaskList) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{18}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TaskList) GetMembers() []*identpb.Member {
@@ -1849,7 +1969,7 @@ type ExecutedRequests struct {
 
 func (x *ExecutedRequests) Reset() {
 	*x = ExecutedRequests{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[19]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +1981,7 @@ func (x *ExecutedRequests) String() string {
 func (*ExecutedRequests) ProtoMessage() {}
 
 func (x *ExecutedRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[19]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +1994,7 @@ func (x *ExecutedRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecutedRequests.ProtoReflect.Descriptor instead.
 func (*ExecutedRequests) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{19}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ExecutedRequests) GetIds() []uint64 {
@@ -1934,7 +2054,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[20]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2066,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[20]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2079,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{20}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Snapshot) GetClusterId() uint64 {
@@ -2106,7 +2226,7 @@ type SetWitnesses_Change struct {
 
 func (x *SetWitnesses_Change) Reset() {
 	*x = SetWitnesses_Change{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[21]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2238,7 @@ func (x *SetWitnesses_Change) String() string {
 func (*SetWitnesses_Change) ProtoMessage() {}
 
 func (x *SetWitnesses_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[21]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2284,7 @@ type TaskList_WitnessSet struct {
 
 func (x *TaskList_WitnessSet) Reset() {
 	*x = TaskList_WitnessSet{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[23]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2296,7 @@ func (x *TaskList_WitnessSet) String() string {
 func (*TaskList_WitnessSet) ProtoMessage() {}
 
 func (x *TaskList_WitnessSet) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[23]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2309,7 @@ func (x *TaskList_WitnessSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskList_WitnessSet.ProtoReflect.Descriptor instead.
 func (*TaskList_WitnessSet) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{18, 0}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *TaskList_WitnessSet) GetMemberIndexes() []uint32 {
@@ -2222,7 +2342,7 @@ type TaskList_Task struct {
 
 func (x *TaskList_Task) Reset() {
 	*x = TaskList_Task{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[24]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2354,7 @@ func (x *TaskList_Task) String() string {
 func (*TaskList_Task) ProtoMessage() {}
 
 func (x *TaskList_Task) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[24]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2367,7 @@ func (x *TaskList_Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskList_Task.ProtoReflect.Descriptor instead.
 func (*TaskList_Task) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{18, 1}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{19, 1}
 }
 
 func (x *TaskList_Task) GetId() uint64 {
@@ -2368,7 +2488,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2!.furrow.controlstate.v1.OperationR\n" +
 	"operations\x12#\n" +
-	"\rrequest_epoch\x18\x04 \x01(\x04R\frequestEpoch\"\xdd\r\n" +
+	"\rrequest_epoch\x18\x04 \x01(\x04R\frequestEpoch\"\xc4\x0e\n" +
 	"\tOperation\x122\n" +
 	"\x04join\x18\x01 \x01(\v2\x1c.furrow.controlstate.v1.NodeH\x00R\x04join\x12@\n" +
 	"\tmark_down\x18\x02 \x01(\v2!.furrow.controlstate.v1.AdmissionH\x00R\bmarkDown\x12/\n" +
@@ -2399,7 +2519,8 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\fset_degraded\x18\x1e \x01(\v2#.furrow.controlstate.v1.SetDegradedH\x00R\vsetDegraded\x12H\n" +
 	"\fset_recovery\x18( \x01(\v2#.furrow.controlstate.v1.SetRecoveryH\x00R\vsetRecovery\x12<\n" +
 	"\fcancel_drain\x18\x1f \x01(\v2\x17.furrow.ident.v1.MemberH\x00R\vcancelDrain\x12L\n" +
-	"\x0eset_spool_disk\x18  \x01(\v2$.furrow.controlstate.v1.SetSpoolDiskH\x00R\fsetSpoolDisk\x12/\n" +
+	"\x0eset_spool_disk\x18  \x01(\v2$.furrow.controlstate.v1.SetSpoolDiskH\x00R\fsetSpoolDisk\x12e\n" +
+	"\x18record_consumer_deletion\x18\xb4\x01 \x01(\v2(.furrow.controlstate.v1.ConsumerDeletionH\x00R\x16recordConsumerDeletion\x12/\n" +
 	"\x13set_fade_timeout_ms\x18d \x01(\rH\x00R\x10setFadeTimeoutMs\x12!\n" +
 	"\fresult_count\x18? \x01(\x04R\vresultCount\x12*\n" +
 	"\x11dead_letter_count\x18@ \x01(\x04R\x0fdeadLetterCountB\x06\n" +
@@ -2496,7 +2617,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"isStopping\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe0\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xba\x04\n" +
 	"\bPipeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x04spec\x18\x02 \x01(\v2\x17.furrow.v1.PipelineSpecR\x04spec\x12\x1a\n" +
@@ -2510,7 +2631,19 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\tconsumers\x18= \x03(\v2!.furrow.controlstate.v1.ConsumersR\tconsumers\x12\x1f\n" +
 	"\vkept_stages\x18? \x03(\rR\n" +
 	"keptStages\x12=\n" +
-	"\aimports\x18> \x03(\v2#.furrow.controlstate.v1.StateImportR\aimports\"\xa4\x01\n" +
+	"\aimports\x18> \x03(\v2#.furrow.controlstate.v1.StateImportR\aimports\x12X\n" +
+	"\x12consumer_deletions\x18\xb4\x01 \x03(\v2(.furrow.controlstate.v1.ConsumerDeletionR\x11consumerDeletions\"\xf0\x01\n" +
+	"\x10ConsumerDeletion\x12\x1a\n" +
+	"\bconsumer\x18\x01 \x01(\tR\bconsumer\x12&\n" +
+	"\x0fis_dead_letters\x18\x02 \x01(\bR\risDeadLetters\x12\x14\n" +
+	"\x05tasks\x18\x03 \x03(\x06R\x05tasks\x12\x1f\n" +
+	"\vlog_indexes\x18\x04 \x03(\x04R\n" +
+	"logIndexes\x12%\n" +
+	"\x0edeleted_groups\x18\x05 \x03(\rR\rdeletedGroups\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x06 \x01(\x04R\n" +
+	"generation\x12\x1a\n" +
+	"\bpipeline\x18\a \x01(\x04R\bpipeline\"\xa4\x01\n" +
 	"\tStageCode\x12\x1f\n" +
 	"\vstage_index\x18\x01 \x01(\rR\n" +
 	"stageIndex\x12%\n" +
@@ -2583,7 +2716,7 @@ func file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP() []byte {
 	return file_furrow_controlstate_v1_controlstate_proto_rawDescData
 }
 
-var file_furrow_controlstate_v1_controlstate_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_furrow_controlstate_v1_controlstate_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_furrow_controlstate_v1_controlstate_proto_goTypes = []any{
 	(*Batch)(nil),               // 0: furrow.controlstate.v1.Batch
 	(*Request)(nil),             // 1: furrow.controlstate.v1.Request
@@ -2602,27 +2735,28 @@ var file_furrow_controlstate_v1_controlstate_proto_goTypes = []any{
 	(*SetWitnesses)(nil),        // 14: furrow.controlstate.v1.SetWitnesses
 	(*Node)(nil),                // 15: furrow.controlstate.v1.Node
 	(*Pipeline)(nil),            // 16: furrow.controlstate.v1.Pipeline
-	(*StageCode)(nil),           // 17: furrow.controlstate.v1.StageCode
-	(*TaskList)(nil),            // 18: furrow.controlstate.v1.TaskList
-	(*ExecutedRequests)(nil),    // 19: furrow.controlstate.v1.ExecutedRequests
-	(*Snapshot)(nil),            // 20: furrow.controlstate.v1.Snapshot
-	(*SetWitnesses_Change)(nil), // 21: furrow.controlstate.v1.SetWitnesses.Change
-	nil,                         // 22: furrow.controlstate.v1.Node.LabelsEntry
-	(*TaskList_WitnessSet)(nil), // 23: furrow.controlstate.v1.TaskList.WitnessSet
-	(*TaskList_Task)(nil),       // 24: furrow.controlstate.v1.TaskList.Task
-	(*identpb.Member)(nil),      // 25: furrow.ident.v1.Member
-	(*InheritedConsumer)(nil),   // 26: furrow.controlstate.v1.InheritedConsumer
-	(*v1.PipelineSpec)(nil),     // 27: furrow.v1.PipelineSpec
-	(*Layout)(nil),              // 28: furrow.controlstate.v1.Layout
-	(*Consumers)(nil),           // 29: furrow.controlstate.v1.Consumers
-	(*v1.StageSpec)(nil),        // 30: furrow.v1.StageSpec
+	(*ConsumerDeletion)(nil),    // 17: furrow.controlstate.v1.ConsumerDeletion
+	(*StageCode)(nil),           // 18: furrow.controlstate.v1.StageCode
+	(*TaskList)(nil),            // 19: furrow.controlstate.v1.TaskList
+	(*ExecutedRequests)(nil),    // 20: furrow.controlstate.v1.ExecutedRequests
+	(*Snapshot)(nil),            // 21: furrow.controlstate.v1.Snapshot
+	(*SetWitnesses_Change)(nil), // 22: furrow.controlstate.v1.SetWitnesses.Change
+	nil,                         // 23: furrow.controlstate.v1.Node.LabelsEntry
+	(*TaskList_WitnessSet)(nil), // 24: furrow.controlstate.v1.TaskList.WitnessSet
+	(*TaskList_Task)(nil),       // 25: furrow.controlstate.v1.TaskList.Task
+	(*identpb.Member)(nil),      // 26: furrow.ident.v1.Member
+	(*InheritedConsumer)(nil),   // 27: furrow.controlstate.v1.InheritedConsumer
+	(*v1.PipelineSpec)(nil),     // 28: furrow.v1.PipelineSpec
+	(*Layout)(nil),              // 29: furrow.controlstate.v1.Layout
+	(*Consumers)(nil),           // 30: furrow.controlstate.v1.Consumers
+	(*v1.StageSpec)(nil),        // 31: furrow.v1.StageSpec
 }
 var file_furrow_controlstate_v1_controlstate_proto_depIdxs = []int32{
 	1,  // 0: furrow.controlstate.v1.Batch.requests:type_name -> furrow.controlstate.v1.Request
 	2,  // 1: furrow.controlstate.v1.Request.operations:type_name -> furrow.controlstate.v1.Operation
 	15, // 2: furrow.controlstate.v1.Operation.join:type_name -> furrow.controlstate.v1.Node
 	7,  // 3: furrow.controlstate.v1.Operation.mark_down:type_name -> furrow.controlstate.v1.Admission
-	25, // 4: furrow.controlstate.v1.Operation.drain:type_name -> furrow.ident.v1.Member
+	26, // 4: furrow.controlstate.v1.Operation.drain:type_name -> furrow.ident.v1.Member
 	7,  // 5: furrow.controlstate.v1.Operation.remove:type_name -> furrow.controlstate.v1.Admission
 	16, // 6: furrow.controlstate.v1.Operation.create_pipeline:type_name -> furrow.controlstate.v1.Pipeline
 	16, // 7: furrow.controlstate.v1.Operation.update_pipeline:type_name -> furrow.controlstate.v1.Pipeline
@@ -2637,44 +2771,46 @@ var file_furrow_controlstate_v1_controlstate_proto_depIdxs = []int32{
 	13, // 16: furrow.controlstate.v1.Operation.set_min_revision:type_name -> furrow.controlstate.v1.SetMinRevision
 	11, // 17: furrow.controlstate.v1.Operation.set_degraded:type_name -> furrow.controlstate.v1.SetDegraded
 	10, // 18: furrow.controlstate.v1.Operation.set_recovery:type_name -> furrow.controlstate.v1.SetRecovery
-	25, // 19: furrow.controlstate.v1.Operation.cancel_drain:type_name -> furrow.ident.v1.Member
+	26, // 19: furrow.controlstate.v1.Operation.cancel_drain:type_name -> furrow.ident.v1.Member
 	3,  // 20: furrow.controlstate.v1.Operation.set_spool_disk:type_name -> furrow.controlstate.v1.SetSpoolDisk
-	25, // 21: furrow.controlstate.v1.SetSpoolDisk.member:type_name -> furrow.ident.v1.Member
-	26, // 22: furrow.controlstate.v1.ReportConsumers.consumers:type_name -> furrow.controlstate.v1.InheritedConsumer
-	26, // 23: furrow.controlstate.v1.SetOrphanedConsumer.consumer:type_name -> furrow.controlstate.v1.InheritedConsumer
-	25, // 24: furrow.controlstate.v1.Admission.member:type_name -> furrow.ident.v1.Member
-	25, // 25: furrow.controlstate.v1.Assignment.owner:type_name -> furrow.ident.v1.Member
-	25, // 26: furrow.controlstate.v1.Recovery.complete_replicas:type_name -> furrow.ident.v1.Member
-	25, // 27: furrow.controlstate.v1.Recovery.former_replicas:type_name -> furrow.ident.v1.Member
-	9,  // 28: furrow.controlstate.v1.SetRecovery.recovery:type_name -> furrow.controlstate.v1.Recovery
-	25, // 29: furrow.controlstate.v1.SetDegraded.member:type_name -> furrow.ident.v1.Member
-	21, // 30: furrow.controlstate.v1.SetWitnesses.tasks:type_name -> furrow.controlstate.v1.SetWitnesses.Change
-	25, // 31: furrow.controlstate.v1.SetWitnesses.members:type_name -> furrow.ident.v1.Member
-	25, // 32: furrow.controlstate.v1.Node.member:type_name -> furrow.ident.v1.Member
-	22, // 33: furrow.controlstate.v1.Node.labels:type_name -> furrow.controlstate.v1.Node.LabelsEntry
-	27, // 34: furrow.controlstate.v1.Pipeline.spec:type_name -> furrow.v1.PipelineSpec
-	17, // 35: furrow.controlstate.v1.Pipeline.retired_code:type_name -> furrow.controlstate.v1.StageCode
-	28, // 36: furrow.controlstate.v1.Pipeline.layout:type_name -> furrow.controlstate.v1.Layout
-	29, // 37: furrow.controlstate.v1.Pipeline.consumers:type_name -> furrow.controlstate.v1.Consumers
-	6,  // 38: furrow.controlstate.v1.Pipeline.imports:type_name -> furrow.controlstate.v1.StateImport
-	30, // 39: furrow.controlstate.v1.StageCode.stage:type_name -> furrow.v1.StageSpec
-	25, // 40: furrow.controlstate.v1.TaskList.members:type_name -> furrow.ident.v1.Member
-	23, // 41: furrow.controlstate.v1.TaskList.witness_sets:type_name -> furrow.controlstate.v1.TaskList.WitnessSet
-	24, // 42: furrow.controlstate.v1.TaskList.tasks:type_name -> furrow.controlstate.v1.TaskList.Task
-	25, // 43: furrow.controlstate.v1.Snapshot.voters:type_name -> furrow.ident.v1.Member
-	15, // 44: furrow.controlstate.v1.Snapshot.nodes:type_name -> furrow.controlstate.v1.Node
-	16, // 45: furrow.controlstate.v1.Snapshot.pipelines:type_name -> furrow.controlstate.v1.Pipeline
-	18, // 46: furrow.controlstate.v1.Snapshot.tasks:type_name -> furrow.controlstate.v1.TaskList
-	19, // 47: furrow.controlstate.v1.Snapshot.proposals:type_name -> furrow.controlstate.v1.ExecutedRequests
-	19, // 48: furrow.controlstate.v1.Snapshot.submissions:type_name -> furrow.controlstate.v1.ExecutedRequests
-	25, // 49: furrow.controlstate.v1.Snapshot.drained_members:type_name -> furrow.ident.v1.Member
-	25, // 50: furrow.controlstate.v1.Snapshot.spool_disks:type_name -> furrow.ident.v1.Member
-	9,  // 51: furrow.controlstate.v1.TaskList.Task.recovery:type_name -> furrow.controlstate.v1.Recovery
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	17, // 21: furrow.controlstate.v1.Operation.record_consumer_deletion:type_name -> furrow.controlstate.v1.ConsumerDeletion
+	26, // 22: furrow.controlstate.v1.SetSpoolDisk.member:type_name -> furrow.ident.v1.Member
+	27, // 23: furrow.controlstate.v1.ReportConsumers.consumers:type_name -> furrow.controlstate.v1.InheritedConsumer
+	27, // 24: furrow.controlstate.v1.SetOrphanedConsumer.consumer:type_name -> furrow.controlstate.v1.InheritedConsumer
+	26, // 25: furrow.controlstate.v1.Admission.member:type_name -> furrow.ident.v1.Member
+	26, // 26: furrow.controlstate.v1.Assignment.owner:type_name -> furrow.ident.v1.Member
+	26, // 27: furrow.controlstate.v1.Recovery.complete_replicas:type_name -> furrow.ident.v1.Member
+	26, // 28: furrow.controlstate.v1.Recovery.former_replicas:type_name -> furrow.ident.v1.Member
+	9,  // 29: furrow.controlstate.v1.SetRecovery.recovery:type_name -> furrow.controlstate.v1.Recovery
+	26, // 30: furrow.controlstate.v1.SetDegraded.member:type_name -> furrow.ident.v1.Member
+	22, // 31: furrow.controlstate.v1.SetWitnesses.tasks:type_name -> furrow.controlstate.v1.SetWitnesses.Change
+	26, // 32: furrow.controlstate.v1.SetWitnesses.members:type_name -> furrow.ident.v1.Member
+	26, // 33: furrow.controlstate.v1.Node.member:type_name -> furrow.ident.v1.Member
+	23, // 34: furrow.controlstate.v1.Node.labels:type_name -> furrow.controlstate.v1.Node.LabelsEntry
+	28, // 35: furrow.controlstate.v1.Pipeline.spec:type_name -> furrow.v1.PipelineSpec
+	18, // 36: furrow.controlstate.v1.Pipeline.retired_code:type_name -> furrow.controlstate.v1.StageCode
+	29, // 37: furrow.controlstate.v1.Pipeline.layout:type_name -> furrow.controlstate.v1.Layout
+	30, // 38: furrow.controlstate.v1.Pipeline.consumers:type_name -> furrow.controlstate.v1.Consumers
+	6,  // 39: furrow.controlstate.v1.Pipeline.imports:type_name -> furrow.controlstate.v1.StateImport
+	17, // 40: furrow.controlstate.v1.Pipeline.consumer_deletions:type_name -> furrow.controlstate.v1.ConsumerDeletion
+	31, // 41: furrow.controlstate.v1.StageCode.stage:type_name -> furrow.v1.StageSpec
+	26, // 42: furrow.controlstate.v1.TaskList.members:type_name -> furrow.ident.v1.Member
+	24, // 43: furrow.controlstate.v1.TaskList.witness_sets:type_name -> furrow.controlstate.v1.TaskList.WitnessSet
+	25, // 44: furrow.controlstate.v1.TaskList.tasks:type_name -> furrow.controlstate.v1.TaskList.Task
+	26, // 45: furrow.controlstate.v1.Snapshot.voters:type_name -> furrow.ident.v1.Member
+	15, // 46: furrow.controlstate.v1.Snapshot.nodes:type_name -> furrow.controlstate.v1.Node
+	16, // 47: furrow.controlstate.v1.Snapshot.pipelines:type_name -> furrow.controlstate.v1.Pipeline
+	19, // 48: furrow.controlstate.v1.Snapshot.tasks:type_name -> furrow.controlstate.v1.TaskList
+	20, // 49: furrow.controlstate.v1.Snapshot.proposals:type_name -> furrow.controlstate.v1.ExecutedRequests
+	20, // 50: furrow.controlstate.v1.Snapshot.submissions:type_name -> furrow.controlstate.v1.ExecutedRequests
+	26, // 51: furrow.controlstate.v1.Snapshot.drained_members:type_name -> furrow.ident.v1.Member
+	26, // 52: furrow.controlstate.v1.Snapshot.spool_disks:type_name -> furrow.ident.v1.Member
+	9,  // 53: furrow.controlstate.v1.TaskList.Task.recovery:type_name -> furrow.controlstate.v1.Recovery
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_furrow_controlstate_v1_controlstate_proto_init() }
@@ -2710,6 +2846,7 @@ func file_furrow_controlstate_v1_controlstate_proto_init() {
 		(*Operation_SetRecovery)(nil),
 		(*Operation_CancelDrain)(nil),
 		(*Operation_SetSpoolDisk)(nil),
+		(*Operation_RecordConsumerDeletion)(nil),
 		(*Operation_SetFadeTimeoutMs)(nil),
 	}
 	type x struct{}
@@ -2718,7 +2855,7 @@ func file_furrow_controlstate_v1_controlstate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_controlstate_v1_controlstate_proto_rawDesc), len(file_furrow_controlstate_v1_controlstate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
