@@ -9,6 +9,8 @@ import (
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/platform/sim"
 )
 
 func TestRolledBackFounderAndTwoNewNodesHaveNoQuorum(t *testing.T) {
@@ -60,7 +62,15 @@ func TestIntactMajorityResumesAfterAShutdown(t *testing.T) {
 func TestTwoRolledBackVotersWaitForTheAbsentIntactOne(t *testing.T) {
 	t.Parallel()
 	forEachSeededChain(t, 12, 24, func(c *chain) {
-		c.World.RunFor(3 * time.Second) // After an idle second, a write gets its disk mark at once.
+		lastMarkTime := c.World.Now()
+		c.World.Intercept = func(packet sim.Packet) bool {
+			if packet.Service == platform.ServiceDiskMark {
+				lastMarkTime = c.World.Now()
+			}
+			return true
+		}
+		// A second after its last disk mark, a node marks a write at once.
+		c.waitUntil("no node sends disk marks", func() bool { return c.World.Now()-lastMarkTime > 1100*time.Millisecond })
 		requireRolledBackVotersWait(c, 200*time.Millisecond)
 	})
 }

@@ -78,9 +78,15 @@ func (h fadeHistory) estimateTimeout(presentTimeout time.Duration) time.Duration
 		return 0
 	}
 	longest := descending[outlierCount]
-	recent := fades[max(0, len(fades)-recentSampleCount):]
-	longestRecent := slices.MaxFunc(recent, func(a, b silenceSample) int { return cmp.Compare(a.duration, b.duration) })
 	// Few samples understate the longest fade, by about this much if the durations are uniform.
 	samplingMargin := max(0, longest-minToleratedFade) / time.Duration(len(fades))
-	return min(longest*11/10+samplingMargin, longestRecent.duration*5/4)
+	return min(longest*11/10+samplingMargin, fades.estimateRecentTimeout())
+}
+
+// estimateRecentTimeout returns a timeout that outlasts the recent samples, with a margin for their small number.
+func (h fadeHistory) estimateRecentTimeout() (timeout time.Duration) {
+	for _, sample := range h[max(0, len(h)-recentSampleCount):] {
+		timeout = max(timeout, sample.duration*5/4)
+	}
+	return timeout
 }

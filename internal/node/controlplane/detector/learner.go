@@ -11,9 +11,7 @@ import (
 const (
 	// learnerSubject ranks the voters that learn the fade timeout. No node can have this name.
 	learnerSubject = "/fades"
-	// minLoweringSampleCount samples justify a shorter fade timeout. Two can justify a longer one.
-	minLoweringSampleCount = 10
-	// A sample is long if it exceeds half the fade timeout. That timeout halves when no long sample has arrived for
+	// A sample is long if it exceeds two thirds of the fade timeout. That timeout falls when no long sample has arrived for
 	// quietGapCount times their mean gap, and for minQuietDuration.
 	quietGapCount    = 10
 	minQuietDuration = 30 * time.Second
@@ -28,7 +26,7 @@ type fadeLearner struct {
 	timing  *timing
 	history fadeHistory
 
-	// quietSince is the time of the last long sample or halving, or the last time at which this node was no learner.
+	// quietSince is the time of the last long sample or such a fall, or the last time at which this node was no learner.
 	quietSince    time.Duration
 	quietDuration time.Duration
 	isProposing   bool
@@ -51,7 +49,7 @@ func (l *fadeLearner) addSample(name string, duration time.Duration) {
 	now := l.env.Clock.Now()
 	sample := silenceSample{name: name, duration: duration, endedAt: now}
 	l.history.addSample(sample)
-	isShort := func(sample silenceSample) bool { return sample.duration < l.state.FadeTimeout()/2 }
+	isShort := func(sample silenceSample) bool { return sample.duration < l.state.FadeTimeout()*2/3 }
 	if !isShort(sample) {
 		l.quietSince = now
 		if long := slices.DeleteFunc(slices.Clone(l.history), isShort); len(long) > 1 {
@@ -72,13 +70,13 @@ func (l *fadeLearner) reviewTimeout(now time.Duration) {
 	l.history.deleteExpired(now)
 	current := l.state.FadeTimeout()
 	expected := l.history.estimateTimeout(max(current, l.timing.getBaseline()))
-	if len(l.history) < minLoweringSampleCount {
+	if len(l.history) < recentSampleCount { // Two samples can justify a longer timeout, but not a shorter one.
 		expected = max(expected, current)
 	}
 	// Fades below half the timeout are not reported, so the absence of samples justifies no shorter value than that.
 	if now-l.quietSince >= l.quietDuration {
-		expected, l.quietSince = current/2, now
-		l.history = slices.DeleteFunc(l.history, func(sample silenceSample) bool { return sample.duration > expected })
+		l.history = slices.DeleteFunc(l.history, func(sample silenceSample) bool { return sample.endedAt <= l.quietSince })
+		expected, l.quietSince = max(current/2, l.history.estimateRecentTimeout()), now
 	}
 	if expected <= minToleratedFade {
 		expected = 0
