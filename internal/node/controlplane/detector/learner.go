@@ -77,6 +77,7 @@ func (l *fadeLearner) reviewTimeout(now time.Duration) {
 	if now-l.quietSince >= l.quietDuration {
 		l.history = slices.DeleteFunc(l.history, func(sample silenceSample) bool { return sample.endedAt <= l.quietSince })
 		expected, l.quietSince = max(current/2, l.history.estimateRecentTimeout()), now
+		l.quietDuration = max(minQuietDuration, l.quietDuration/2)
 	}
 	if expected <= minToleratedFade {
 		expected = 0
