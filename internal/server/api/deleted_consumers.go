@@ -66,7 +66,7 @@ func (s *server) checkRecordedDeletions(ctx context.Context, id ident.PipelineID
 		pipeline, found := state.Pipeline(id)
 		for task, cursorIndex := range cursorIndexes {
 			if found && pipeline.IsCursorDeleted(state.Generation(), consumer, deadLetters, task, cursorIndex) {
-				return struct{}{}, errcode.New(errcode.Conflict, "consumer %q was deleted; open it again to subscribe anew", consumer)
+				return struct{}{}, errcode.New(errcode.Conflict, "consumer %q cannot continue, because its cursor was deleted; open it again to subscribe anew", consumer)
 			}
 		}
 		return struct{}{}, nil
