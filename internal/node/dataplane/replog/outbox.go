@@ -49,12 +49,23 @@ func (o *outbox) queueMessage(to string, class platform.Class, message *replogpb
 		limit = maxUrgentBatchBytes
 	}
 	batch, byteCount := o.getBatch(route{to, class}), message.SizeVT()+messageFramingBytes
+	if last := len(batch.messages) - 1; last >= 0 && supersedesReply(message, batch.messages[last]) {
+		batch.byteCount -= batch.messages[last].SizeVT() + messageFramingBytes
+		batch.messages = batch.messages[:last]
+	}
 	// A batch arrives as a whole, so a large reply to a read would delay the messages before it.
 	if len(batch.messages) > 0 && (batch.byteCount+byteCount > limit || message.GetReadReply() != nil) {
 		o.transmitBatch(batch)
 	}
 	batch.messages = append(batch.messages, message)
 	batch.byteCount += byteCount
+}
+
+// supersedesReply reports whether later tells an owner all that earlier does. One fsync often completes several writes.
+func supersedesReply(later, earlier *replogpb.Message) bool {
+	a, b := later.GetWriteReply(), earlier.GetWriteReply()
+	return a != nil && b != nil && later.Task == earlier.Task && later.Epoch == earlier.Epoch && a.Counter == b.Counter &&
+		!b.IsRefused && (a.RepairWindowBytes > 0 || b.RepairWindowBytes == 0)
 }
 
 // sendUsage makes sure that the named node gets a batch, and with it this node's disk usage.

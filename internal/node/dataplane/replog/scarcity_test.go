@@ -260,3 +260,23 @@ func TestTakeoversPrecedeRepairsAfterAMassFailure(t *testing.T) {
 	require.Greater(t, measureRepairDelay(1, minMassFailureCount), usualDelay+timescale.BaseTimeout)
 	require.Less(t, measureRepairDelay(2, minMassFailureCount), usualDelay+testRound, "the last copy is repaired at once")
 }
+
+func TestWritesOfOneFsyncShareOneReply(t *testing.T) {
+	t.Parallel()
+	c, owner := startLog(t, 8, 1)
+	c.RunFor(time.Second)
+	c.Host("n1").SyncDelay = 100 * time.Millisecond
+	replyCount := 0
+	c.interceptMessages(func(packet sim.Packet, message *replogpb.Message) bool {
+		if packet.From.Name == "n1" && message.GetWriteReply() != nil {
+			replyCount++
+		}
+		return true
+	})
+	for range 10 {
+		owner.appendEntries(1, 100)
+		c.RunFor(time.Millisecond)
+	}
+	owner.waitUntilCommitted(time.Second)
+	require.Equal(t, 2, replyCount, "the first write has an fsync of its own")
+}
