@@ -20,21 +20,23 @@ const (
 func (s *Service) SuspendPublishing(suspensionID uint64, pipeline ident.PipelineID) {
 	_, isKnown := s.suspensions[suspensionID]
 	if !isKnown {
-		s.env.Clock.AfterFunc(suspensionTime, func() { s.endSuspension(suspensionID) })
+		_, wasListed := s.control.State().Pipeline(pipeline)
+		s.env.Clock.AfterFunc(suspensionTime, func() { s.endSuspension(suspensionID, wasListed) })
 	}
 	if !isKnown || pipeline == 0 {
 		s.suspensions[suspensionID] = pipeline
 	}
 }
 
-func (s *Service) endSuspension(id uint64) {
-	if s.suspensions[id] == 0 {
+// endSuspension needs no read if the view has shown the deletion, by losing a pipeline that wasListed at the suspension.
+func (s *Service) endSuspension(id uint64, wasListed bool) {
+	if _, isListed := s.control.State().Pipeline(s.suspensions[id]); s.suspensions[id] == 0 || wasListed && !isListed {
 		delete(s.suspensions, id)
 		return
 	}
 	s.control.Propose(0, []controlstate.Operation{controlstate.ReadPipeline{ID: s.suspensions[id]}}, suspensionReadTimeout, func(_ []error, err error) {
 		if err != nil {
-			s.env.Clock.AfterFunc(suspensionReadTimeout, func() { s.endSuspension(id) })
+			s.env.Clock.AfterFunc(suspensionReadTimeout, func() { s.endSuspension(id, wasListed) })
 		} else {
 			delete(s.suspensions, id)
 		}
