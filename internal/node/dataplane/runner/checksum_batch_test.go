@@ -11,6 +11,7 @@ import (
 
 	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/gateway"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/testing/simulator"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -158,9 +159,10 @@ func TestRequestsOfAWaitingProducerNeedOneChecksumEach(t *testing.T) {
 	}}, "handler: number")
 	f.startConsumer()
 	for request := 1; request <= requestCount; request++ {
-		for range messageCount {
-			f.producer.Publish("key", nil)
-		}
+		firstSequence := uint64((request-1)*messageCount + 1)
+		f.DrawActiveNode().Gateway.Publish(f.source, "waiting", firstSequence, nil, make([]gateway.Message, messageCount), func(_ gateway.ProducerPosition, err error) {
+			require.NoError(t, err)
+		})
 		require.True(t, f.World.RunUntil(time.Minute, func() bool { return len(f.consumer.Results) == request*messageCount }))
 	}
 	require.Less(t, batchCount, requestCount*3/2)

@@ -22,7 +22,7 @@ func TestStandbysOfANodeCatchUpInTurn(t *testing.T) {
 	standby := f.AddNode()
 	f.World.RunFor(time.Second)
 
-	events := f.countEvents() // The scheduler may give one of the roles to another node meanwhile.
+	events := f.countEvents() // The scheduler may give roles to other nodes meanwhile.
 	subscriptions := map[uint64]bool{}
 	f.interceptEnvelopes(func(packet sim.Packet, envelope *proxypb.Envelope) bool {
 		if subscribe := envelope.GetSubscribe(); subscribe != nil && packet.From.Name == standby.Name {
@@ -51,9 +51,10 @@ func TestStandbysOfANodeCatchUpInTurn(t *testing.T) {
 	require.Equal(t, roleCount+otherCatchUpCount, events["standby is hot"])
 	readyCount := 0
 	for _, id := range state.DownstreamTasks(f.source) {
-		if f.GetTask(id).Standby == standby.Name && f.Node(standby.Name).Runner.IsStandbyReady(id) {
+		if f.GetTask(id).Standby == standby.Name {
+			require.True(t, f.Node(standby.Name).Runner.IsStandbyReady(id), "the standby of task %s is not hot", id)
 			readyCount++
 		}
 	}
-	require.GreaterOrEqual(t, readyCount, max(2, roleCount-1), "hot standbys on the added node")
+	require.GreaterOrEqual(t, readyCount, 2, "hot standbys on the added node")
 }
