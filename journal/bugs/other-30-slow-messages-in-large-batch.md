@@ -25,3 +25,16 @@ A program of version 3 gets 16 steps in a request, and the node applies the limi
 - **Backlog.** The messages of a batch had left the inbox, so a task that ran 300 of them showed "no backlog". Skipped messages now count.
 - **Tests.** Both tests above, now with handlers that take virtual time (`executor.SimulateWork`), `TestSkippedMessagesCountAsBacklogAndDelayNoTimer`, `TestTaskEndsABatchAtItsLimit`
   and `TestBatchOfATaskOfVersion3EndsBetweenTwoRequests`.
+
+## Two related faults
+
+Both were reproduced on three real nodes with a Python handler of 0.1 s, one run of each release.
+
+| Fault | Cause | `bbb3013` | Now |
+| --- | --- | --- | --- |
+| No delivery after a rescale of the source | This bug: end markers take no time, so each raised the batch size eightfold. | Gap of 4.8 s (the reported 30 s was not reached) | 0.12 s |
+| `publish` of 1,500 lines fails with "no progress" | Another bug: a request was acknowledged only as a whole, and 256 KiB of short lines take minutes. | 0 acknowledged, exit 1 | 434 acknowledged in 45 s |
+
+The task now answers the gateway's poll for a pending publish with the prefix that has committed, and the stream acknowledges it. Earlier gateways ignore that reply, and
+earlier clients accept it, because acknowledgements are cumulative. Smaller requests were rejected: no size suits both a fast and a slow handler.
+Tests: `TestRescaleOfItsSourceDoesNotDelayTheOutputsOfASlowStage`, `TestSlowSourceAcknowledgesThePrefixOfARequestThatHasCommitted`.

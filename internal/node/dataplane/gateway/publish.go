@@ -61,6 +61,9 @@ type Batch struct {
 	// StoresStart is for a client that does not know its hash. The task stores the position before the batch as
 	// RequestStart, so that a retry can be verified through any gateway, and after a failover. It needs PreviousHash.
 	StoresStart bool
+	// OnProgress, if not nil, receives the committed position while a slow task has yet to commit the whole batch. The caller
+	// must compare it with its own messages, as it does the final one.
+	OnProgress func(ProducerPosition)
 	// origin, if not 0, is stored in place of RequestStart. See ProducerPosition.GetOrigin.
 	origin uint64
 	// clientHashes are added to ProducerRun.ClientHashes no later than the first of Messages.
@@ -124,6 +127,7 @@ func (g *Gateway) PublishBatch(id ident.TaskID, batch Batch, done func(ProducerP
 				done(decodePosition(reply), err)
 			}
 		}))
+		requests[index].onProgress = batch.OnProgress
 	}
 	queue.advanceRequests()
 	return cancel

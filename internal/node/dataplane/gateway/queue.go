@@ -40,9 +40,11 @@ type request struct {
 	content *proxypb.Request
 	bytes   int
 	// done is nil after a cancellation.
-	done      func(*proxypb.Reply, error)
-	startTime time.Duration
-	isSent    bool
+	done func(*proxypb.Reply, error)
+	// onProgress, if not nil, is the OnProgress of a publish.
+	onProgress func(ProducerPosition)
+	startTime  time.Duration
+	isSent     bool
 	// location and sendTime describe the last transmission.
 	location proxy.Location
 	sendTime time.Duration
@@ -269,6 +271,8 @@ func (q *requestQueue) handleReply(answered *request, reply *proxypb.Reply) {
 	if reply.Outcome == proxypb.Outcome_OUTCOME_PENDING {
 		if reply.Error != nil && q.isStalled() {
 			q.failAll(proxy.DecodeError(reply.Error))
+		} else if reply.Producer != nil && answered == q.requests[0] && answered.done != nil && answered.onProgress != nil {
+			answered.onProgress(decodePosition(reply))
 		}
 		return
 	}

@@ -65,6 +65,7 @@ func (p *ProducerTable) acceptPublish(c *request.Call, publish *proxypb.Publish)
 		return
 	}
 	p.reportAcceptedPosition(c, publish.Producer)
+	p.acknowledgePrefixOnPoll(c, publish)
 	p.Env.ScheduleAdvance()
 }
 

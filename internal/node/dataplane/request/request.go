@@ -75,14 +75,19 @@ type Call struct {
 	server  *Server
 	key     callKey
 	Request *proxypb.Request
-	bytes   int
+	// OnPoll, if not nil, runs whenever the gateway asks whether the call is still pending.
+	OnPoll func()
+	bytes  int
 }
 
 // HandleRequest answers or executes the request of a gateway.
 func (s *Server) HandleRequest(from ident.Member, request *proxypb.Request) {
 	c := &Call{server: s, key: callKey{from, request.Id}, Request: request, bytes: request.SizeVT() + requestOverheadBytes}
-	if s.pending[c.key] != nil {
+	if polled := s.pending[c.key]; polled != nil {
 		c.sendReply(&proxypb.Reply{Outcome: proxypb.Outcome_OUTCOME_PENDING, Error: proxy.EncodeError(s.task.ExplainStall())})
+		if polled.OnPoll != nil {
+			polled.OnPoll()
+		}
 		return
 	}
 	if env := s.env; c.key == s.pageKey && env.Clock.Now() < s.pageDeadline && env.Network.QueuedBytes(from.Name) > 0 {
@@ -136,6 +141,12 @@ func (c *Call) Complete(reply *proxypb.Reply) {
 	}
 	reply.Outcome = proxypb.Outcome_OUTCOME_COMPLETE
 	c.finish(reply)
+}
+
+// ReportProgress sends reply without ending c.
+func (c *Call) ReportProgress(reply *proxypb.Reply) {
+	reply.Outcome = proxypb.Outcome_OUTCOME_PENDING
+	c.sendReply(reply)
 }
 
 // CompleteAfterCommit reports success when all records that are in the log now have committed.
