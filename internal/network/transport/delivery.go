@@ -10,7 +10,7 @@ import (
 func (t *Transport) MeasureUplink() platform.Uplink {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	uplink, unsentBytes := platform.Uplink{BytesPerSecond: t.scheduler.uplink.EstimateRate(time.Now(), t.estimateTypicalRTT())}, 0
+	uplink, unsentBytes := platform.Uplink{BytesPerSecond: t.estimateRate(time.Now())}, 0
 	for _, p := range t.scheduler.activePeers {
 		if p.path.IsStalled() || p.flight.isPaused || len(p.sessions) == 0 {
 			continue
@@ -21,6 +21,10 @@ func (t *Transport) MeasureUplink() platform.Uplink {
 	}
 	uplink.Backlog = uplink.ComputeSendTime(int64(unsentBytes))
 	return uplink
+}
+
+func (t *Transport) estimateRate(now time.Time) int64 {
+	return t.scheduler.uplink.EstimateRate(now, t.estimateTypicalRTT())
 }
 
 // MeasureDelivery implements platform.Network.

@@ -175,5 +175,5 @@ func (p *peer) hasSpareCapacity(now time.Time) bool {
 }
 
 func (t *Transport) chargeBudget(now time.Time, payloadBytes int) {
-	t.budget.Charge(now, t.TimeScale(), payloadBytes, t.scheduler.uplink.EstimateRate(now, t.estimateTypicalRTT()))
+	t.budget.Charge(now, t.TimeScale(), payloadBytes, t.estimateRate(now))
 }

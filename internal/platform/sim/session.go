@@ -104,6 +104,6 @@ func (n *network) EnsureSession(name string) {
 
 func (n *network) ScheduleHandshake(name string) {
 	if n.world.Link.HasTransport {
-		n.world.After(n.world.DrawDuration(time.Duration(len(n.world.hostOrder))*platform.HandshakeSpacing), func() { n.EnsureSession(name) })
+		n.world.After(n.world.DrawDuration(time.Duration(len(n.world.hostOrder))*n.timeScale.ScaleInterval(platform.HandshakeSpacing)), func() { n.EnsureSession(name) })
 	}
 }
