@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
@@ -65,7 +66,9 @@ func checkResult(step Step, result Result) error {
 		}
 	}
 	for _, timer := range result.Timers {
-		if timer.Name == "" || timer.Name == task.StartTimer || len(timer.Name) > task.MaxKeyBytes {
+		isReserved := timer.Name == task.StartTimer ||
+			step.Store == nil && (strings.HasPrefix(timer.Name, ident.KeyedTimerPrefix) || strings.HasPrefix(timer.Name, ident.DuplicateTimerPrefix))
+		if timer.Name == "" || isReserved || len(timer.Name) > task.MaxKeyBytes {
 			return fmt.Errorf("timer name %.80q is empty, reserved or longer than %d bytes", timer.Name, task.MaxKeyBytes)
 		}
 	}

@@ -4,17 +4,16 @@ import (
 	"strconv"
 	"strings"
 
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 )
 
 // A rescale or an import can give one task the equally named timers of several partitions. All but the first are
-// duplicates, whose logged name is duplicateTimerPrefix, a number from 1, a colon and the original name.
-
-const duplicateTimerPrefix = "furrow.duplicate:"
+// duplicates, whose logged name is ident.DuplicateTimerPrefix, a number from 1, a colon and the original name.
 
 // GetOriginalTimerName returns the name that a logged timer would have if it were no duplicate.
 func GetOriginalTimerName(logged string) string {
-	if suffix, found := strings.CutPrefix(logged, duplicateTimerPrefix); found {
+	if suffix, found := strings.CutPrefix(logged, ident.DuplicateTimerPrefix); found {
 		if _, original, found := strings.Cut(suffix, ":"); found {
 			return original
 		}
@@ -31,7 +30,7 @@ func (s *State) RenameDuplicateTimers(moved []*steplogpb.TimerChange) {
 	}
 	for _, timer := range moved {
 		for number, original := 1, timer.Name; isUsed(timer.Name); number++ {
-			timer.Name = duplicateTimerPrefix + strconv.Itoa(number) + ":" + original
+			timer.Name = ident.DuplicateTimerPrefix + strconv.Itoa(number) + ":" + original
 		}
 		isMoved[timer.Name] = true
 	}

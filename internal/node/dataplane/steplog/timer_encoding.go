@@ -8,24 +8,22 @@ import (
 	"strings"
 	"time"
 
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 )
-
-// keyedTimerPrefix starts the logged name of a keyed task's timer. The quoted key and the task's name for it follow.
-const keyedTimerPrefix = "furrow.key:"
 
 // MaxTimerDelay keeps deadlines from overflowing. It is more than a century.
 const MaxTimerDelay = math.MaxInt64 / 2
 
 // EncodeTimerName returns the logged name of a keyed task's timer.
 func EncodeTimerName(key, name string) string {
-	return keyedTimerPrefix + strconv.QuoteToASCII(key) + name
+	return ident.KeyedTimerPrefix + strconv.QuoteToASCII(key) + name
 }
 
 // DecodeTimerName is the inverse of EncodeTimerName. The timers of other tasks have no key.
 func DecodeTimerName(logged string) (key, name string) {
 	logged = GetOriginalTimerName(logged)
-	if suffix, isKeyed := strings.CutPrefix(logged, keyedTimerPrefix); isKeyed {
+	if suffix, isKeyed := strings.CutPrefix(logged, ident.KeyedTimerPrefix); isKeyed {
 		if quoted, err := strconv.QuotedPrefix(suffix); err == nil {
 			key, _ = strconv.Unquote(quoted) // QuotedPrefix has validated it.
 			return key, suffix[len(quoted):]
