@@ -34,6 +34,10 @@ linters:
             - {pkg: furrow.example/furrow/internal/platform/eventloop, desc: use platform.Clock}
             - {pkg: furrow.example/furrow/internal/network, desc: use platform.Network}
             - {pkg: furrow.example/furrow/internal/platform/wal, desc: use platform.Store}
+        task-parts:
+          files: ["**/internal/node/dataplane/**", "!$test"]
+          deny:
+            - {pkg: furrow.example/furrow/internal/node/dataplane/runner, desc: the runner connects the parts of a task and none of them may know it}
         checker:
           files: ["**/checker/**"]
           deny:

@@ -66,6 +66,7 @@ bug, named by its id where it has one. [Open leads](open-leads.md) are suspicion
 - [Producer runs and pipeline ids](decisions/producer-runs.md)
 - [Replay across updates](decisions/replay-across-updates.md)
 - [Replays that reach another state](decisions/replay-verification.md)
+- [Splitting the runner](decisions/runner-split.md)
 - [Spooling on the vehicle's node](decisions/spool.md)
 - [Start checks, retries and state files](decisions/state-transfer.md)
 - [Steps and checkpoints in one log](decisions/step-log-and-checkpoints.md)
