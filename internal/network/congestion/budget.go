@@ -13,6 +13,8 @@ const (
 	// writesPerTimeout is the number of writes that a Budget admits per failure timeout. On a shared channel, each write
 	// costs one channel access, however small it is.
 	writesPerTimeout = 48
+	// accessBytes is the cost of an access on an uplink that is too slow, or too crowded, for writesPerTimeout.
+	accessBytes = 600
 	// redundancyDivisor is the inverse of the share of the uplink that a Budget admits at timescale.BaseTimeout.
 	redundancyDivisor = 8
 )
@@ -30,8 +32,8 @@ func (b *Budget) HasSpare(now time.Time, scale timescale.Scale) bool {
 
 // Charge records one write with payloadBytes on an uplink of bytesPerSecond.
 func (b *Budget) Charge(now time.Time, scale timescale.Scale, payloadBytes int, bytesPerSecond int64) {
-	sendTime := time.Duration(payloadBytes) * time.Second / time.Duration(bytesPerSecond)
-	cost := scale.FailureTimeout()/writesPerTimeout + scale.ScaleInterval(redundancyDivisor*sendTime)
+	byteCost := redundancyDivisor * time.Second / time.Duration(bytesPerSecond)
+	cost := max(scale.FailureTimeout()/writesPerTimeout, accessBytes*byteCost) + scale.ScaleInterval(time.Duration(payloadBytes)*byteCost)
 	b.fullTime = now.Add(max(0, b.fullTime.Sub(now)) + cost)
 }
 

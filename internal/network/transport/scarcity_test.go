@@ -164,3 +164,17 @@ func TestRestartedNodeSpacesItsHandshakes(t *testing.T) {
 		require.Less(t, time.Since(startTime), 5*time.Second)
 	})
 }
+
+func TestLostDatagramsCauseNoAcks(t *testing.T) {
+	const datagramCount, duration = 400, 4 * time.Second
+	link := cleanLink
+	link.Loss = 0.3
+	runOnStar(t, link, 1, false, func(t *testing.T, flows []flow, sleep func(time.Duration)) {
+		a, b := flows[0].from, flows[0].to
+		for range datagramCount {
+			a.sendMessage(b.self.Name, platform.ClassHeartbeat, 100)
+			sleep(duration / datagramCount)
+		}
+		require.LessOrEqual(t, b.radio.Stats().SentPackets, uint64(duration/pingInterval))
+	})
+}

@@ -114,3 +114,19 @@ func TestDelayAndFadesInvolveNoThirdNode(t *testing.T) {
 	c.sendMessages(30 * time.Second)
 	require.Equal(t, []string{"b"}, c.contactedNames)
 }
+
+func TestFailedRouteToSeveralPeersIsRelayedOnlyIfItLasts(t *testing.T) {
+	c := startTestCluster()
+	c.Link.HasTransport = true
+	peers := []string{"b", "c", "d"}
+	for _, name := range peers {
+		c.Block("a", name)
+		c.networks["a"].Send(name, platform.ServiceDelivery, platform.ClassData, &relaypb.Message{})
+	}
+	c.RunFor(2200 * time.Millisecond)
+	require.Equal(t, peers, c.contactedNames)
+	c.RunFor(2 * time.Second)
+	for _, name := range peers {
+		require.Equal(t, "e", c.networks["a"].findFirstHop(name))
+	}
+}
