@@ -224,7 +224,7 @@ class Producer:
         response = self._connection.call_procedure("GetProducer", request)
         self._target.update(stage=response["stage"], groupIndex=response["groupIndex"])
         return [
-            _RunStart(_decode_position(position), int(run["id"]), int(run.get("maxDeletedId", 0)))
+            _RunStart(_decode_position(position), int(run.get("id", 0)), int(run.get("maxDeletedId", 0)))
             for position, run in zip(response["positions"], response["runs"], strict=True)
         ]
 
