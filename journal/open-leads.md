@@ -5,9 +5,6 @@
 ## Loss or wrong answer
 
 - On a starved host, one run of `field_half` on `005bf5f` [reported P1](decisions/fault-scenarios.md#the-last-code) for a step that ran again. It is not traced, so its cause may remain. All messages arrived.
-- A forced recovery that undoes both the deletion of a task and its first witness set may create its log anew (LOSS-46). No surviving record shows that the task has run.
-- Three idle Python consumers had too low a `missed_count` across many updates, two of them without faults. `fetch` keeps the largest count of any
-  response, which may be the cause (WRONG-36).
 
 ## Hang
 

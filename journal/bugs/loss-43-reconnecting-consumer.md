@@ -42,14 +42,10 @@ which counted as proof of a subscription. The second exception no longer holds f
 **Refuted.** `Acknowledge` checks only the highest cursor of each task. That suffices: a fetch starts at the consumer's cursor, so a client that has a recovered result
 has also received all recovered ones before it that are unacknowledged.
 
-**What remains, and why.** Once any run of a consumer has subscribed to the recovered task, two requests without an epoch can skip results:
+**The exceptions were unsafe too.** Once any run of a consumer had subscribed to the recovered task, a late request without an epoch equaled one of that run in every byte. They
+existed for clients of `53e6b59` and `005bf5f`, which are no longer served. So they are gone, with the epoch of a stream's last result: a request without an epoch cannot move past the cursor
+to or beyond the first result after a recovery. A JSON client that acknowledges with the `cursors` of `Fetch` notices nothing. Sequence numbers that jump at a recovery would also have told the
+two apart, but the API promises that they count from 1.
 
-- A client without `resultId`, as in `53e6b59`, acknowledges a batch from before the recovery. If both batches end at the same sequence number, that
-  equals the acknowledgement of the new batch in every byte.
-- A Go client or `consume` of an earlier release reconnects with its discarded position while a second process uses its name. That equals a reconnection of the second process.
-
-A task that refused them would refuse such clients for ever. It could refuse only positions that it has not sent yet, but any run that reads on ends that protection.
-Sequence numbers that jump at a recovery would tell the two apart. But released Go clients fail at a gap, and the API promises that they count from 1.
-
-**Tests.** `TestConsumerWithoutEpochsDoesNotSkipRecoveredResults`, `TestConsumerWithoutEpochsDoesNotSkipTheResultsOfARepeatedRescale`. Expected failures:
+**Tests.** `TestConsumerWithoutEpochsDoesNotSkipRecoveredResults`, `TestConsumerWithoutEpochsDoesNotSkipTheResultsOfARepeatedRescale`,
 `TestDiscardedResultIsNotAcknowledgedWithoutItsIDAfterAnotherFetch`, `TestDiscardedPositionIsRefusedAfterAnotherRunOfTheConsumer`.

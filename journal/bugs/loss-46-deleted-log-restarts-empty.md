@@ -18,7 +18,12 @@ If the manifest has several segments, such a replica may be a new follower that 
 **Cost.** One field in the replica record, which is absent before the first recovery, and one in a reply.
 
 **Limits.** A survivor that holds a prefix of the deleted log resumes the task from it, as in any recovery that misses a newer replica set.
-If the recovery also undoes the task's first witness set, no record shows that the task has run.
+
+**If the recovery also undoes the task's first witness set,** the task starts anew. Six simulated histories showed that, and that the deletion plays no part: the outcome is the same without it.
+A source loses what the missing side had acknowledged. A sink handled its 12 inputs again, with new result ids, or stopped as `data_unavailable` once its source had trimmed them; none skipped an input.
+The survivors' state equals that of a task which has never run, such as an unplaced one, and they must decide before a missing node returns. Stopping all such tasks would strand the backlog of each
+that has not run, to prevent what the recovery does to everything else that the missing side accepted. So this is a limit of forced recovery. Its report now names these tasks,
+and the manual no longer promises otherwise (`TestForcedRecoveryNamesATaskWhoseWholeLogItDiscards`).
 
 **Regression.** An independent model tester of this fix found that an idle task stayed `data_unavailable`. In an empty log, the replacement of a follower leaves one segment,
 so a new follower that no write had reached counted as lost. After the recovery, nothing distinguishes it from one that has deleted the log. Such a manifest is

@@ -28,8 +28,8 @@ not above it. A producer that has not finished cannot have been evicted, so it r
 
 **Cost.** On a task that has evicted a producer, each unnamed run, and each `Publish` without a producer, takes a refusal and one more commit for each partition.
 
-**What remains, and why.** A request without `runId`, as from an earlier release. It equals the first request of a new producer in everything but its name, and
-released unnamed Go producers make no earlier call that could mark them as new. Only an unbounded set of names could tell them apart, and a refusal of both would stop those clients.
+**A request without `runId`** equals the first request of a new producer in everything but its name. Once the task has evicted a producer, it is refused
+(`TestLateMessageWithoutRunIDIsNotStoredAgain`). That had to wait until the clients of `005bf5f`, which send none, were no longer served.
 
 An independent model reviewer named two mitigations, and neither was built. Hashes of the evicted names would only move the limit. A run id that the gateway adds on receipt, as in
 `publishAnonymously`, would miss every delay before the gateway.

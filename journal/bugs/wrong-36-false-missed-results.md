@@ -31,6 +31,12 @@
 - **Test:** `TestConsumerThatFirstSubscribesDuringAReplacementIsToldOnce`, `TestTaskCountsForASuccessorToWhichItHasYetToReport`, `TestRunningOriginCountsInsteadOfARemovedOneOfTheSameName`,
   `TestFirstPartitionCountsUntilTheOthersHaveReported`, `TestNewConsumerIsToldWhileTheInheritanceLacksAQuorum`.
 
+## Too low a count in Python
+
+- **Cause:** the client kept the highest `missedCount` of any response. That sums only the partitions which answered, still exist and have no acknowledgement, so counts of different responses were never added.
+- **Fix:** a response also has the count of each partition, and the client sums the highest of each, as the Go client does.
+- **Test:** `test_missed_count_sums_the_partitions_of_all_responses`.
+
 ## What remains
 
 - **A last report that takes over 1.5 s,** as without a quorum. `consumer list` shows the count afterwards. An unlimited delay would break the promise that consumers continue without a quorum.

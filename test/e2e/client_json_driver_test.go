@@ -28,6 +28,7 @@ type jsonResponse struct {
 	IsUnconfirmed     bool
 	Position          jsonPosition
 	Positions         []jsonPosition
+	Runs              []jsonRun
 	PipelineID        string
 	SpooledCount      uint64 `json:"spooledCount,string"`
 	AcknowledgedCount json.Number
@@ -51,7 +52,10 @@ type jsonDriver struct {
 	// target holds the fields that every request repeats.
 	target    jsonObject
 	positions []jsonPosition
+	runs      []jsonRun
 }
+
+type jsonRun struct{ ID string }
 
 func newJSONDriver(c *cluster, config sessionConfig) (*jsonDriver, error) {
 	d := &jsonDriver{cluster: c, config: config, http: c.newHTTPClient()}
@@ -97,7 +101,7 @@ func openJSONProducer(c *cluster, config sessionConfig) (producerDriver, error) 
 	}
 	d.target["producer"] = config.Name
 	response, err := d.callProcedure("GetProducer", jsonObject{})
-	if d.positions = response.Positions; !config.Append {
+	if d.positions, d.runs = response.Positions, response.Runs; !config.Append {
 		clear(d.positions)
 	}
 	return d, err
@@ -121,7 +125,9 @@ func (d *jsonDriver) publishMessages(messages []testMessage, _ bool) error {
 	}
 	for partition, batch := range batches {
 		previous := d.positions[partition]
-		response, err := d.callProcedure("Publish", jsonObject{"messages": batch, "firstSequence": previous.Sequence + 1, "previousHash": previous.Hash})
+		response, err := d.callProcedure("Publish", jsonObject{
+			"messages": batch, "firstSequence": previous.Sequence + 1, "previousHash": previous.Hash, "runId": d.runs[partition].ID,
+		})
 		if err != nil {
 			return err
 		}

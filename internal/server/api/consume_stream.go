@@ -35,8 +35,6 @@ type consumeSession struct {
 	requestedSequence atomic.Uint64
 	receivedEpoch     atomic.Uint64
 	durableSequence   atomic.Uint64
-	// sentEpoch is that of the last result sent. It replaces receivedEpoch for a client that sends none.
-	sentEpoch atomic.Uint64
 	// checkedRevision is the newest revision whose layout the client may receive. See mayReceiveLayout.
 	checkedRevision atomic.Uint64
 	// cursorChanged wakes commitCursor.
@@ -116,7 +114,7 @@ func (c *consumeSession) commitCursor() {
 			return
 		}
 		sequence := c.requestedSequence.Load()
-		history := gateway.ConsumerHistory{CursorIndex: c.results.getCursorIndex(), ReceivedEpoch: cmp.Or(c.receivedEpoch.Load(), c.sentEpoch.Load())}
+		history := gateway.ConsumerHistory{CursorIndex: c.results.getCursorIndex(), ReceivedEpoch: c.receivedEpoch.Load()}
 		err := c.awaitCompletion(c.ctx, func(done func(error)) func() {
 			return c.node.Gateway.AcknowledgeCursor(c.task, c.output, c.consumer, history, sequence, done)
 		})
@@ -134,7 +132,6 @@ func (c *consumeSession) takeResponse(route *furrowv1.Route) (response *furrowv1
 	var takenBytes int
 	response.Results, takenBytes = c.results.takeResults(math.MaxInt, int(min(c.creditBytes.Load(), maxStreamResponseBytes)))
 	if takenBytes > 0 {
-		c.sentEpoch.Store(response.Results[len(response.Results)-1].GetEpoch())
 		c.creditBytes.Add(-int64(takenBytes))
 		c.changed.notify() // More results may be queued.
 	}

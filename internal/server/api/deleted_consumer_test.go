@@ -151,3 +151,27 @@ func TestConsumerMayFetchAnotherStageWithItsCursorIndexes(t *testing.T) {
 		})
 	}
 }
+
+func TestAcknowledgementNeedsItsCursorIndexOnceTheNameWasDeleted(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		cluster, pipeline := startTwoStagePipeline(t, 1)
+		publishToEachPartition(t, cluster, pipeline, 1)
+		ctx, s := serveInVirtualTime(t, cluster)
+		fetchCursor := func(consumer string) *furrowv1.Cursor {
+			response, err := s.Fetch(ctx, connect.NewRequest(&furrowv1.FetchRequest{Pipeline: "survey", Consumer: consumer, WaitMs: 5000}))
+			require.NoError(t, err)
+			return response.Msg.GetCursors()[0]
+		}
+		acknowledge := func(consumer string, cursor *furrowv1.Cursor) error {
+			_, err := s.Acknowledge(ctx, connect.NewRequest(&furrowv1.AcknowledgeRequest{Pipeline: "survey", Consumer: consumer, Cursors: []*furrowv1.Cursor{cursor}}))
+			return err
+		}
+		late := &furrowv1.Cursor{Stage: "b", Sequence: fetchCursor("reader").GetSequence()}
+		fetchCursor("other")
+		deleteReader(ctx, t, s)
+		fetchCursor("reader")
+		require.ErrorContains(t, acknowledge("reader", late), "cursor_index is required")
+		require.NoError(t, acknowledge("other", late))
+		require.NoError(t, acknowledge("reader", fetchCursor("reader")))
+	})
+}

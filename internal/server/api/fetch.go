@@ -99,7 +99,7 @@ func (s *server) Fetch(
 	defer fail(nil)
 	changed := newSignal()
 	f := &fetch{
-		response:       &furrowv1.FetchResponse{CursorIndexes: map[string]uint64{}},
+		response:       &furrowv1.FetchResponse{CursorIndexes: map[string]uint64{}, MissedCounts: map[string]uint64{}},
 		remainingCount: int(min(cmp.Or(request.Msg.GetMaxCount(), defaultFetchCount), maxRequestMessageCount)),
 		remainingBytes: maxFetchBytes,
 		startTime:      time.Now(),
@@ -119,7 +119,9 @@ func (s *server) Fetch(
 		err = f.waitForRegistration(ctx, changed, consumer)
 	}
 	for _, partition := range f.partitions {
-		f.response.MissedCount += partition.queue.takeMissedCount()
+		if count := partition.queue.takeMissedCount(); count > 0 {
+			f.response.MissedCount, f.response.MissedCounts[partition.idPrefix] = f.response.MissedCount+count, count
+		}
 		partition.cursor.CursorIndex = partition.queue.getCursorIndex()
 		f.response.CursorIndexes[partition.idPrefix] = partition.cursor.GetCursorIndex()
 	}

@@ -9,7 +9,6 @@ import (
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
-	"furrow.example/furrow/internal/testing/knownbug"
 	"furrow.example/furrow/internal/testing/simulator"
 	"furrow.example/furrow/task"
 )
@@ -68,6 +67,13 @@ func (c *chain) acknowledgeWithoutEpoch(sequence uint64) error {
 	})
 }
 
+func (c *chain) acknowledgeResult(result gateway.Result) error {
+	return c.Await(func(done func(error)) {
+		history := gateway.ConsumerHistory{ReceivedEpoch: result.Epoch}
+		c.Node(c.getOwner(c.sink)).Gateway.AcknowledgeCursor(c.sink, gateway.OutputResults, "consumer", history, result.Sequence, done)
+	})
+}
+
 func TestMessagesThatReplaceLostOnesHaveOtherIDs(t *testing.T) {
 	t.Parallel()
 	c := startChainWithReplacedResults(t)
@@ -101,8 +107,9 @@ func TestConsumerWithoutEpochsDoesNotSkipRecoveredResults(t *testing.T) {
 	results, err := c.fetchResults(new(uint64(retainedResultCount)))
 	require.NoError(t, err)
 	require.Len(t, results, recoveredResultCount)
-	require.NoError(t, c.acknowledgeWithoutEpoch(firstReplacedSequence))
-	_, err = c.fetchResults(new(uint64(lastSequence - 1)))
+	require.NoError(t, c.acknowledgeResult(results[0]))
+	require.Equal(t, errcode.Conflict, errcode.Of(c.acknowledgeWithoutEpoch(lastSequence)), "it may be late, although the cursor has a recovered result")
+	_, err = c.fetchResults(new(uint64(firstReplacedSequence)))
 	require.NoError(t, err)
 }
 
@@ -112,36 +119,7 @@ func TestDiscardedResultIsNotAcknowledgedWithoutItsIDAfterAnotherFetch(t *testin
 	c := startChainWithReplacedResults(t)
 	_, err := c.fetchResults(nil)
 	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "LOSS-43", c.acknowledgeWithoutEpoch(retainedResultCount+discardedResultCount) != nil)
-}
-
-func TestConsumerWithoutEpochsReconnectsToTheOwnerThatServedIt(t *testing.T) {
-	t.Parallel()
-	c := startChainWithReplacedResults(t)
-	_, err := c.fetchResults(nil)
-	require.NoError(t, err)
-	results, err := c.fetchResults(new(uint64(retainedResultCount + 1)))
-	require.NoError(t, err)
-	require.Len(t, results, recoveredResultCount-1)
-}
-
-func TestConsumerWithoutEpochsFollowsATaskThatWasCreatedAfterARecovery(t *testing.T) {
-	t.Parallel()
-	recovered := startChainWithReplacedResults(t)
-	recovered.startNodes(recovered.listNodes()...)
-	require.NoError(t, recovered.WaitUntilHealthy())
-	pipeline, err := recovered.Submit(formatChain("later"))
-	require.NoError(t, err)
-	c := &chain{Cluster: recovered.Cluster, t: t, pipeline: pipeline, source: ident.NewTaskID(pipeline.ID, 0, 0), sink: ident.NewTaskID(pipeline.ID, 1, 0)}
-	c.World.RunFor(3 * time.Second)
-	c.publishAndFlush("producer", 300, 8000) // The sink takes a checkpoint.
-	_, err = c.fetchResults(new(uint64(1)))
-	require.Equal(t, errcode.Conflict, errcode.Of(err), "a recovered log that is empty also lacks the cursor")
-	_, err = c.fetchResults(nil)
-	require.NoError(t, err)
-	c.crashNodes(c.getOwner(c.sink))
-	c.World.RunFor(5 * time.Second)
-	require.NoError(t, c.acknowledgeWithoutEpoch(1))
+	require.Equal(t, errcode.Conflict, errcode.Of(c.acknowledgeWithoutEpoch(retainedResultCount+discardedResultCount)))
 }
 
 // Such a request equals a reconnection of the other run.
@@ -151,7 +129,7 @@ func TestDiscardedPositionIsRefusedAfterAnotherRunOfTheConsumer(t *testing.T) {
 	_, err := c.fetchResults(nil)
 	require.NoError(t, err)
 	_, err = c.fetchResults(new(uint64(retainedResultCount + discardedResultCount)))
-	knownbug.ExpectFailure(t, "LOSS-43", err != nil)
+	require.Equal(t, errcode.Conflict, errcode.Of(err))
 }
 
 func TestConsumerWithoutEpochsDoesNotSkipTheResultsOfARepeatedRescale(t *testing.T) {
@@ -168,5 +146,5 @@ func TestConsumerWithoutEpochsDoesNotSkipTheResultsOfARepeatedRescale(t *testing
 	results, err := c.fetchResults(nil)
 	require.NoError(t, err)
 	require.EqualValues(t, 1, results[0].Sequence)
-	require.NoError(t, c.acknowledgeWithoutEpoch(1))
+	require.NoError(t, c.acknowledgeResult(results[0]))
 }

@@ -889,6 +889,8 @@ type FetchResponse struct {
 	MissedCount uint64 `protobuf:"varint,3,opt,name=missed_count,json=missedCount,proto3" json:"missed_count,omitempty"`
 	// The Cursor.cursor_index of each partition, by the id of its results without their sequence number.
 	CursorIndexes map[string]uint64 `protobuf:"bytes,4,rep,name=cursor_indexes,json=cursorIndexes,proto3" json:"cursor_indexes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The terms of missed_count, with the keys of cursor_indexes. The total of a consumer is the sum of the highest value of each key.
+	MissedCounts  map[string]uint64 `protobuf:"bytes,180,rep,name=missed_counts,json=missedCounts,proto3" json:"missed_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -947,6 +949,13 @@ func (x *FetchResponse) GetMissedCount() uint64 {
 func (x *FetchResponse) GetCursorIndexes() map[string]uint64 {
 	if x != nil {
 		return x.CursorIndexes
+	}
+	return nil
+}
+
+func (x *FetchResponse) GetMissedCounts() map[string]uint64 {
+	if x != nil {
+		return x.MissedCounts
 	}
 	return nil
 }
@@ -1988,13 +1997,17 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\x0ecursor_indexes\x18\b \x03(\v2*.furrow.v1.FetchRequest.CursorIndexesEntryR\rcursorIndexes\x1a@\n" +
 	"\x12CursorIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa2\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb5\x03\n" +
 	"\rFetchResponse\x12+\n" +
 	"\aresults\x18\x01 \x03(\v2\x11.furrow.v1.ResultR\aresults\x12+\n" +
 	"\acursors\x18\x02 \x03(\v2\x11.furrow.v1.CursorR\acursors\x12!\n" +
 	"\fmissed_count\x18\x03 \x01(\x04R\vmissedCount\x12R\n" +
-	"\x0ecursor_indexes\x18\x04 \x03(\v2+.furrow.v1.FetchResponse.CursorIndexesEntryR\rcursorIndexes\x1a@\n" +
+	"\x0ecursor_indexes\x18\x04 \x03(\v2+.furrow.v1.FetchResponse.CursorIndexesEntryR\rcursorIndexes\x12P\n" +
+	"\rmissed_counts\x18\xb4\x01 \x03(\v2*.furrow.v1.FetchResponse.MissedCountsEntryR\fmissedCounts\x1a@\n" +
 	"\x12CursorIndexesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a?\n" +
+	"\x11MissedCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xbf\x01\n" +
 	"\x06Cursor\x12\x14\n" +
@@ -2091,7 +2104,7 @@ func file_furrow_v1_message_api_proto_rawDescGZIP() []byte {
 	return file_furrow_v1_message_api_proto_rawDescData
 }
 
-var file_furrow_v1_message_api_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_furrow_v1_message_api_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_furrow_v1_message_api_proto_goTypes = []any{
 	(*Message)(nil),                // 0: furrow.v1.Message
 	(*Result)(nil),                 // 1: furrow.v1.Result
@@ -2119,9 +2132,10 @@ var file_furrow_v1_message_api_proto_goTypes = []any{
 	(*ConsumeStreamResponse)(nil),  // 23: furrow.v1.ConsumeStreamResponse
 	nil,                            // 24: furrow.v1.FetchRequest.CursorIndexesEntry
 	nil,                            // 25: furrow.v1.FetchResponse.CursorIndexesEntry
-	nil,                            // 26: furrow.v1.DeletionScope.LogIndexesEntry
-	(ConsumerScope)(0),             // 27: furrow.v1.ConsumerScope
-	(*PipelineLayout)(nil),         // 28: furrow.v1.PipelineLayout
+	nil,                            // 26: furrow.v1.FetchResponse.MissedCountsEntry
+	nil,                            // 27: furrow.v1.DeletionScope.LogIndexesEntry
+	(ConsumerScope)(0),             // 28: furrow.v1.ConsumerScope
+	(*PipelineLayout)(nil),         // 29: furrow.v1.PipelineLayout
 }
 var file_furrow_v1_message_api_proto_depIdxs = []int32{
 	0,  // 0: furrow.v1.PublishRequest.messages:type_name -> furrow.v1.Message
@@ -2132,25 +2146,26 @@ var file_furrow_v1_message_api_proto_depIdxs = []int32{
 	1,  // 5: furrow.v1.FetchResponse.results:type_name -> furrow.v1.Result
 	12, // 6: furrow.v1.FetchResponse.cursors:type_name -> furrow.v1.Cursor
 	25, // 7: furrow.v1.FetchResponse.cursor_indexes:type_name -> furrow.v1.FetchResponse.CursorIndexesEntry
-	12, // 8: furrow.v1.AcknowledgeRequest.cursors:type_name -> furrow.v1.Cursor
-	17, // 9: furrow.v1.DeleteConsumerRequest.scope:type_name -> furrow.v1.DeletionScope
-	17, // 10: furrow.v1.DeleteConsumerResponse.scope:type_name -> furrow.v1.DeletionScope
-	26, // 11: furrow.v1.DeletionScope.log_indexes:type_name -> furrow.v1.DeletionScope.LogIndexesEntry
-	19, // 12: furrow.v1.PublishStreamRequest.task:type_name -> furrow.v1.TaskReference
-	7,  // 13: furrow.v1.PublishStreamRequest.previous:type_name -> furrow.v1.ProducerPosition
-	0,  // 14: furrow.v1.PublishStreamRequest.messages:type_name -> furrow.v1.Message
-	18, // 15: furrow.v1.PublishStreamResponse.route:type_name -> furrow.v1.Route
-	7,  // 16: furrow.v1.PublishStreamResponse.stored:type_name -> furrow.v1.ProducerPosition
-	19, // 17: furrow.v1.ConsumeStreamRequest.task:type_name -> furrow.v1.TaskReference
-	27, // 18: furrow.v1.ConsumeStreamRequest.scope:type_name -> furrow.v1.ConsumerScope
-	18, // 19: furrow.v1.ConsumeStreamResponse.route:type_name -> furrow.v1.Route
-	1,  // 20: furrow.v1.ConsumeStreamResponse.results:type_name -> furrow.v1.Result
-	28, // 21: furrow.v1.ConsumeStreamResponse.layout:type_name -> furrow.v1.PipelineLayout
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	26, // 8: furrow.v1.FetchResponse.missed_counts:type_name -> furrow.v1.FetchResponse.MissedCountsEntry
+	12, // 9: furrow.v1.AcknowledgeRequest.cursors:type_name -> furrow.v1.Cursor
+	17, // 10: furrow.v1.DeleteConsumerRequest.scope:type_name -> furrow.v1.DeletionScope
+	17, // 11: furrow.v1.DeleteConsumerResponse.scope:type_name -> furrow.v1.DeletionScope
+	27, // 12: furrow.v1.DeletionScope.log_indexes:type_name -> furrow.v1.DeletionScope.LogIndexesEntry
+	19, // 13: furrow.v1.PublishStreamRequest.task:type_name -> furrow.v1.TaskReference
+	7,  // 14: furrow.v1.PublishStreamRequest.previous:type_name -> furrow.v1.ProducerPosition
+	0,  // 15: furrow.v1.PublishStreamRequest.messages:type_name -> furrow.v1.Message
+	18, // 16: furrow.v1.PublishStreamResponse.route:type_name -> furrow.v1.Route
+	7,  // 17: furrow.v1.PublishStreamResponse.stored:type_name -> furrow.v1.ProducerPosition
+	19, // 18: furrow.v1.ConsumeStreamRequest.task:type_name -> furrow.v1.TaskReference
+	28, // 19: furrow.v1.ConsumeStreamRequest.scope:type_name -> furrow.v1.ConsumerScope
+	18, // 20: furrow.v1.ConsumeStreamResponse.route:type_name -> furrow.v1.Route
+	1,  // 21: furrow.v1.ConsumeStreamResponse.results:type_name -> furrow.v1.Result
+	29, // 22: furrow.v1.ConsumeStreamResponse.layout:type_name -> furrow.v1.PipelineLayout
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_message_api_proto_init() }
@@ -2172,7 +2187,7 @@ func file_furrow_v1_message_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_v1_message_api_proto_rawDesc), len(file_furrow_v1_message_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

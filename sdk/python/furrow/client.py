@@ -41,6 +41,8 @@ class Consumer:
         # They keep results that a forced recovery has replaced from acknowledging their replacements.
         # By id prefix and epoch, the highest sequence that a fetch has returned.
         self._received_sequences: dict[str, dict[int, int]] = {}
+        # By id prefix. A response omits the partitions that did not answer, were deleted, or have an acknowledgement.
+        self._missed_counts: dict[str, int] = {}
         self.missed_count = 0
         """The results that the other consumers had acknowledged before this one first subscribed."""
 
@@ -63,7 +65,10 @@ class Consumer:
                 prefix, epoch = _get_id_prefix(cursor.get("resultId", "")), int(cursor.get("receivedEpoch", 0))
                 sequences = self._received_sequences.setdefault(prefix, {})
                 sequences[epoch] = max(sequences.get(epoch, 0), int(cursor["sequence"]))
-            if (missed_count := int(response.get("missedCount", 0))) > self.missed_count:
+            for prefix, count in response.get("missedCounts", {}).items():
+                self._missed_counts[prefix] = max(self._missed_counts.get(prefix, 0), int(count))
+            missed_count = max(sum(self._missed_counts.values()), int(response.get("missedCount", 0)))
+            if missed_count > self.missed_count:
                 self.missed_count = missed_count
                 warnings.warn(
                     f"consumer {self._cursor_name['consumer']!r} missed {missed_count} results, "

@@ -165,17 +165,30 @@ func (r *recovery) buildReport() RecoveryReport {
 				"reachable node knows, and loses its latest acknowledged messages if only missing nodes knew a newer one.",
 			len(tasks), strings.Join(tasks[:min(len(tasks), maxListedTaskCount)], ", ")))
 	}
+	if tasks := r.listTaskNames(func(task *controlstate.Task) bool { return task.Witnesses.Generation == 0 }); len(tasks) > 0 {
+		report.PossibleLosses = append(report.PossibleLosses, fmt.Sprintf(
+			"%d tasks have no log that a reachable node knows of, among them %s. Each starts anew. If it has run on the missing nodes, "+
+				"the messages that were published to it are lost, and it handles its other inputs again, with new result ids.",
+			len(tasks), strings.Join(tasks[:min(len(tasks), maxListedTaskCount)], ", ")))
+	}
 	return report
 }
 
-// listEndangeredTasks names the tasks of whose witnesses no majority has answered, as pipeline/stage/partition.
-func (r *recovery) listEndangeredTasks() (names []string) {
+// listEndangeredTasks names the tasks of whose witnesses no majority has answered.
+func (r *recovery) listEndangeredTasks() []string {
+	return r.listTaskNames(func(task *controlstate.Task) bool {
+		missing := slices.DeleteFunc(slices.Clone(task.Witnesses.Members), func(witness ident.Member) bool {
+			return r.replies[witness.Name].member.HasSameDisk(witness)
+		})
+		return len(missing) > 0 && 2*len(missing) >= len(task.Witnesses.Members)
+	})
+}
+
+// listTaskNames names the matching tasks as pipeline/stage/partition.
+func (r *recovery) listTaskNames(isMatch func(*controlstate.Task) bool) (names []string) {
 	for _, pipeline := range r.state.Pipelines() {
 		for _, task := range r.state.TasksOfPipeline(pipeline.ID) {
-			missing := slices.DeleteFunc(slices.Clone(task.Witnesses.Members), func(witness ident.Member) bool {
-				return r.replies[witness.Name].member.HasSameDisk(witness)
-			})
-			if len(missing) > 0 && 2*len(missing) >= len(task.Witnesses.Members) {
+			if isMatch(task) {
 				names = append(names, fmt.Sprintf("%s/%s/%d", pipeline.Spec.Name, pipeline.Spec.Stages[task.ID.StageIndex()].Name, task.ID.Partition()))
 			}
 		}

@@ -9,11 +9,6 @@ import (
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 )
 
-type cursorName struct {
-	edge     steplog.Edge
-	consumer string
-}
-
 // openCursor answers with the position from which a consumer subscribes. By then the consumer's cursor has committed,
 // so no other consumer's acknowledgement can trim what it is about to read.
 func (t *CursorTable) openCursor(c *request.Call, open *proxypb.OpenCursor) {
@@ -47,12 +42,8 @@ func (t *CursorTable) openCursor(c *request.Call, open *proxypb.OpenCursor) {
 	}
 	start := cursor.Position
 	after := open.AfterSequence
-	if state.IsReplaced(edge, open.GetAfterSequence(), c.Request.ReceivedEpoch) {
-		c.FailIfOwner(t.newReplacedResultsError(edge, open.Consumer))
-		return
-	}
-	if t.mayHaveReplacedResults(c, cursorName{edge, open.Consumer}, open.GetAfterSequence(), cursor.Sequence) {
-		c.FailIfOwner(t.newUnverifiedResultsError(edge, open.Consumer))
+	if err := t.checkResultsKept(c, edge, open.Consumer, open.GetAfterSequence(), cursor.Sequence); err != nil {
+		c.FailIfOwner(err)
 		return
 	}
 	// A late acknowledgement of the consumer's previous run may have released what this one was about to read.
@@ -72,7 +63,6 @@ func (t *CursorTable) openCursor(c *request.Call, open *proxypb.OpenCursor) {
 	}
 
 	t.registerConsumer(&steplogpb.Cursor{Edge: open.Edge, Consumer: open.Consumer, Scope: open.Scope, DeletedCount: cursor.DeletedCount})
-	t.openedCursors[cursorName{edge, open.Consumer}] = true
 	reply := &proxypb.Reply{Position: start.Encode(), EndSequence: end.Sequence, CursorIndex: t.Appender.GetNextIndex() - 1}
 	if cursor.Sequence == cursor.MissedCount { // Until it acknowledges, the consumer may not have received an earlier reply.
 		reply.MissedCount = cursor.MissedCount + cursor.DeletedCount
@@ -88,14 +78,13 @@ func (t *CursorTable) setCursor(c *request.Call, change *steplogpb.Cursor) {
 	}
 	end := t.Appender.State().Output(edge)
 	cursor, isRegistered := t.Appender.State().Cursor(edge, change.Consumer)
-	switch {
+	switch replacementError := t.checkResultsKept(c, edge, change.Consumer, sequence, cursor.Sequence); {
 	case change.IsDeleted && len(t.listPendingInheritances()) > 0: // They could register the consumer again.
 		t.deferredCalls = append(t.deferredCalls, c)
 		return
 	case change.IsDeleted:
 		if cursor.StartIndex <= c.GetMaxStartIndex() {
 			t.appendCursor(change)
-			delete(t.openedCursors, cursorName{edge, change.Consumer})
 			if isRegistered {
 				t.reportIfOrphaned(cursor, true)
 			}
@@ -106,11 +95,12 @@ func (t *CursorTable) setCursor(c *request.Call, change *steplogpb.Cursor) {
 	case cursor.StartIndex > c.GetMaxStartIndex():
 		c.FailIfOwner(t.newDeletedCursorError(edge, change.Consumer))
 		return
-	case t.Appender.State().IsReplaced(edge, sequence, c.Request.ReceivedEpoch):
-		c.FailIfOwner(t.newReplacedResultsError(edge, change.Consumer))
+	case c.Request.MaxStartIndex == 0 && sequence > cursor.Sequence && t.Appender.State().MayHaveDeletedCursor(edge, change.Consumer):
+		c.FailIfOwner(errcode.New(errcode.InvalidArgument, "cursor_index is required, because the request may come from a deleted consumer %q; "+
+			"acknowledge with the cursors of Fetch", change.Consumer))
 		return
-	case t.mayHaveReplacedResults(c, cursorName{edge, change.Consumer}, sequence, cursor.Sequence):
-		c.FailIfOwner(t.newUnverifiedResultsError(edge, change.Consumer))
+	case replacementError != nil:
+		c.FailIfOwner(replacementError)
 		return
 	case sequence > end.Sequence:
 		c.FailIfOwner(errcode.New(errcode.InvalidArgument, "consumer %q acknowledged sequence %d, but the %s of task %s end at %d",
@@ -127,23 +117,18 @@ func (t *CursorTable) newDeletedCursorError(edge steplog.Edge, consumer string) 
 	return errcode.New(errcode.Conflict, "consumer %q cannot continue to read the %s of task %s; its cursor was deleted", consumer, edge, t.Env.ID)
 }
 
-func (t *CursorTable) newReplacedResultsError(edge steplog.Edge, consumer string) error {
-	return errcode.New(errcode.Conflict, "consumer %q has received %s of task %s that a forced recovery has replaced; start it again to read the new ones",
-		consumer, edge, t.Env.ID)
-}
-
-// mayHaveReplacedResults reports whether a consumer that sends no epoch may have read up to sequence from a discarded log.
-func (t *CursorTable) mayHaveReplacedResults(c *request.Call, name cursorName, sequence, cursorSequence uint64) bool {
-	state, history := t.Appender.State(), t.Env.GetStageLayout()
-	_, isRegistered := state.Cursor(name.edge, name.consumer)
-	// An update creates cursors without a subscription, also when it repeats one that a recovery has undone.
-	hasSubscribed := isRegistered && len(history.Inheritances) == 0 && history.Consumers == nil
-	return c.Request.ReceivedEpoch == 0 && !t.openedCursors[name] && state.MayBeReplaced(name.edge, sequence, cursorSequence, hasSubscribed)
-}
-
-func (t *CursorTable) newUnverifiedResultsError(edge steplog.Edge, consumer string) error {
-	return errcode.New(errcode.Conflict, "consumer %q sent no received_epoch, and may have %s of task %s that a forced recovery has replaced; "+
-		"start it again to read from its cursor", consumer, edge, t.Env.ID)
+// checkResultsKept returns an error if the sender of c may have read up to sequence from a log that a forced recovery has discarded.
+func (t *CursorTable) checkResultsKept(c *request.Call, edge steplog.Edge, consumer string, sequence, cursorSequence uint64) error {
+	switch epoch := c.Request.ReceivedEpoch; {
+	case !t.Appender.State().IsReplaced(edge, sequence, epoch):
+	case epoch != 0:
+		return errcode.New(errcode.Conflict, "consumer %q has received %s of task %s that a forced recovery has replaced; start it again to read the new ones",
+			consumer, edge, t.Env.ID)
+	case sequence > cursorSequence:
+		return errcode.New(errcode.Conflict, "consumer %q sent neither result_id nor received_epoch, and may have %s of task %s that a forced recovery "+
+			"has replaced; read them again, and acknowledge with the cursors of Fetch", consumer, edge, t.Env.ID)
+	}
+	return nil
 }
 
 // checkConsumer reports whether a request names a consumer of a client edge. If not, it answers c.

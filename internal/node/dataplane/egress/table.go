@@ -35,8 +35,6 @@ type Config struct {
 // CursorTable answers the requests of consumers, whose cursors are records of the task's log.
 type CursorTable struct {
 	Config
-	// openedCursors holds the consumers that have subscribed in this epoch, and so read this log and not a discarded one.
-	openedCursors map[cursorName]bool
 
 	// isInheritanceComplete means that the pipeline's graph leaves the task no consumers to register or to report.
 	isInheritanceComplete bool
@@ -58,7 +56,7 @@ type CursorTable struct {
 
 // NewCursorTable must precede the first record of the epoch.
 func NewCursorTable(config Config) *CursorTable {
-	t := &CursorTable{Config: config, openedCursors: map[cursorName]bool{}}
+	t := &CursorTable{Config: config}
 	t.releaseAlarm = platform.NewAlarm(t.Env.Clock, func() {
 		t.Outbox.RequestRelease(true)
 		t.Env.ScheduleAdvance()

@@ -60,7 +60,10 @@ func TestRepeatedDeletionDoesNotAffectReusedName(t *testing.T) {
 	f.requireResults(t, "consumer", "a", "b", "c")
 	f.crashOwner()
 	require.Empty(t, deleteBoth())
-	require.NoError(t, f.acknowledge("consumer", 1))
+	history := gateway.ConsumerHistory{CursorIndex: f.getRun(t, 0).ID}
+	require.NoError(t, f.Await(func(done func(error)) {
+		f.gateway.AcknowledgeCursor(f.task, gateway.OutputResults, "consumer", history, 1, done)
+	}))
 	require.NoError(t, f.publish(1, nil, "b", "c"))
 	f.requireResults(t, "consumer", "b", "c")
 }
@@ -121,25 +124,14 @@ func TestMessageIDsDifferAfterDeletion(t *testing.T) {
 
 func TestReuseOfEvictedNameIsNoDataLoss(t *testing.T) {
 	t.Parallel()
-	t.Run("without a run", func(t *testing.T) {
-		requireReuseOfEvictedName(t, func(f *fixture, payload string) error { return f.publish(1, nil, payload) })
-	})
-	t.Run("with a repeated run", func(t *testing.T) {
-		requireReuseOfEvictedName(t, func(f *fixture, payload string) error {
-			return f.publishInRun("producer", gateway.ProducerRun{}, []byte(payload))
-		})
-	})
-}
-
-func requireReuseOfEvictedName(t *testing.T, publishFirst func(f *fixture, payload string) error) {
 	f := startFixture(t, 3)
 	firstGateway, otherGateway := f.gateway, f.Node("n3").Gateway
-	require.NoError(t, publishFirst(f, "a"))
+	require.NoError(t, f.publish(1, nil, "a"))
 	require.NoError(t, f.publish(2, nil, "b", "c"))
 	f.evictProducer(t)
 
 	f.gateway = otherGateway
-	require.NoError(t, publishFirst(f, "x"))
+	require.NoError(t, f.publishInRun("producer", f.getRun(t, 0), []byte("x")))
 	f.gateway = firstGateway
 	require.NoError(t, f.publish(2, nil, "y"))
 }

@@ -63,6 +63,10 @@ func (p *ProducerTable) getProducer(c *request.Call, name string) {
 // checkProducerFence returns an error if the run of publish has been ended.
 func (p *ProducerTable) checkProducerFence(publish *proxypb.Publish) error {
 	switch fence := p.Appender.State().GetProducerFence(publish.Producer); {
+	case publish.RunId == 0 && p.Appender.State().HasEvictedProducers() && p.mayBeEvicted(publish) &&
+		!strings.HasPrefix(publish.Producer, ident.SpoolProducerPrefix):
+		return errcode.New(errcode.InvalidArgument, "run_id is required, because task %s has evicted finished producers, and the first message of "+
+			"producer %q may be a late copy; pass a run id from GetProducer", p.Env.ID, publish.Producer)
 	case publish.RunId == 0:
 	case publish.RunId <= fence.GetMaxDeletedRunId():
 		return newDeletedProducerError(publish.Producer)

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
@@ -35,6 +37,18 @@ func (s *State) Cursor(edge Edge, consumer string) (cursor Cursor, found bool) {
 	return cursor, found
 }
 
+// maxDeletedConsumers bounds the names that a task remembers. From that count on, every name may have been deleted.
+const maxDeletedConsumers = 256
+
+func hashCursorKey(edge Edge, consumer string) uint32 {
+	return uint32(xxhash.Sum64String(consumer)) ^ uint32(edge)
+}
+
+// MayHaveDeletedCursor reports whether an earlier cursor may have had that name.
+func (s *State) MayHaveDeletedCursor(edge Edge, consumer string) bool {
+	return len(s.deletedConsumers) >= maxDeletedConsumers || slices.Contains(s.deletedConsumers, hashCursorKey(edge, consumer))
+}
+
 // ListCursors returns all cursors, sorted by edge and consumer.
 func (s *State) ListCursors() []Cursor {
 	return slices.SortedFunc(maps.Values(s.cursors), func(a, b Cursor) int {
@@ -60,6 +74,9 @@ func (s *State) applyCursor(change *steplogpb.Cursor, index uint64) {
 	switch previous, found := s.Cursor(edge, change.Consumer); {
 	case change.IsDeleted:
 		delete(s.cursors, cursorKey{edge, change.Consumer})
+		if found && !s.MayHaveDeletedCursor(edge, change.Consumer) {
+			s.deletedConsumers = append(s.deletedConsumers, hashCursorKey(edge, change.Consumer))
+		}
 	case found:
 		s.storeCursor(change, previous.MissedCount, previous.StartIndex)
 	default:

@@ -164,6 +164,9 @@ func (s *State) MayHaveEvictedProducers() bool {
 	return len(s.producers.forgotten) >= maxForgottenProducers
 }
 
+// HasEvictedProducers reports whether a producer is known to have been evicted.
+func (s *State) HasEvictedProducers() bool { return s.producers.maxEvictedRunID > 0 }
+
 // GetMaxEvictedRunID returns the highest run id that an evicted position or fence may have covered.
 func (s *State) GetMaxEvictedRunID() uint64 {
 	return max(s.producers.maxEvictedRunID, s.producers.fences.maxEvictedIncarnation)

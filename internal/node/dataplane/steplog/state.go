@@ -26,7 +26,8 @@ type State struct {
 	layoutReaders *steplogpb.LayoutReaders
 	// generationStarts holds the first message of each client edge after each forced recovery.
 	generationStarts []*steplogpb.EdgePosition
-	firstGeneration  uint64
+	// deletedConsumers holds the hashes of their edges and names. See MayHaveDeletedCursor.
+	deletedConsumers []uint32
 
 	hasStarted              bool
 	inputCount, outputCount uint64
@@ -114,7 +115,6 @@ func (s *State) GetTokenIncrement() (increment, index uint64) { return s.tokenIn
 func (s *State) StableBallot() uint64 { return s.stableBallot }
 
 func (s *State) apply(record Record) {
-	s.recordFirstGeneration(record)
 	if record.TokenIncrement != 0 {
 		s.tokenIncrement, s.tokenIndex = record.TokenIncrement, record.Index
 	}

@@ -21,7 +21,7 @@ func (s *State) encode() *steplogpb.State {
 		MaxEvictedRunId:       s.producers.maxEvictedRunID,
 		Timers:                s.ListTimers(),
 		Acknowledged:          encodeEdgePositions(s.acknowledged),
-		FirstGeneration:       s.firstGeneration,
+		DeletedConsumers:      slices.Clone(s.deletedConsumers),
 		GenerationStarts:      slices.Clone(s.generationStarts),
 		Failures:              platform.ListSortedValues(s.failures),
 		HasStarted:            s.hasStarted,
@@ -80,7 +80,7 @@ func decodeState(encoded *steplogpb.State) *State {
 		reportedVersion: encoded.GetReportedVersion(),
 		endVersions:     map[ident.TaskID]uint64{},
 	}
-	state.generationStarts, state.firstGeneration = slices.Clone(encoded.GetGenerationStarts()), encoded.GetFirstGeneration()
+	state.generationStarts, state.deletedConsumers = slices.Clone(encoded.GetGenerationStarts()), slices.Clone(encoded.GetDeletedConsumers())
 	for _, input := range encoded.GetInputs() {
 		state.applyInput(input)
 	}

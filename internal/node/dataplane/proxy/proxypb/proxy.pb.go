@@ -1142,7 +1142,7 @@ type Request_SetCursor struct {
 }
 
 type Request_ListProducersAfter struct {
-	// These need protocol version 2. The reply to the first has the next producers by name, and none at the end.
+	// The reply has the next producers by name, and none at the end.
 	ListProducersAfter string `protobuf:"bytes,20,opt,name=list_producers_after,json=listProducersAfter,proto3,oneof"`
 }
 
@@ -1466,7 +1466,7 @@ type OpenCursor struct {
 	Consumer      string                 `protobuf:"bytes,2,opt,name=consumer,proto3" json:"consumer,omitempty"`
 	AfterSequence *uint64                `protobuf:"varint,3,opt,name=after_sequence,json=afterSequence,proto3,oneof" json:"after_sequence,omitempty"`
 	Scope         v1.ConsumerScope       `protobuf:"varint,60,opt,name=scope,proto3,enum=furrow.v1.ConsumerScope" json:"scope,omitempty"`
-	// The revision of the pipeline that the gateway has, or 0 before protocol version 3.
+	// The revision of the pipeline that the gateway has.
 	Revision      uint64 `protobuf:"varint,61,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1548,10 +1548,10 @@ type Reply struct {
 	EndSequence uint64                 `protobuf:"varint,6,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
 	// Answers OpenCursor until the first acknowledgement: the messages that were released before the cursor existed.
 	MissedCount uint64 `protobuf:"varint,50,opt,name=missed_count,json=missedCount,proto3" json:"missed_count,omitempty"`
-	// Answers OpenCursor from protocol version 3: the index of a committed entry at which the cursor existed.
+	// Answers OpenCursor: the index of a committed entry at which the cursor existed.
 	CursorIndex uint64                `protobuf:"varint,51,opt,name=cursor_index,json=cursorIndex,proto3" json:"cursor_index,omitempty"`
 	Producers   []*steplogpb.Producer `protobuf:"bytes,20,rep,name=producers,proto3" json:"producers,omitempty"`
-	// These answer get_producer from protocol version 3: the index that follows a committed record, and the producer's
+	// These answer get_producer: the index that follows a committed record, and the producer's
 	// ProducerFence.max_deleted_run_id.
 	NextIndex       uint64 `protobuf:"varint,21,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
 	MaxDeletedRunId uint64 `protobuf:"varint,22,opt,name=max_deleted_run_id,json=maxDeletedRunId,proto3" json:"max_deleted_run_id,omitempty"`

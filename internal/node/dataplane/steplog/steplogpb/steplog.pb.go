@@ -290,9 +290,8 @@ type Record struct {
 	Cursor            *Cursor                `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Failure           *Failure               `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
 	ForgottenProducer string                 `protobuf:"bytes,6,opt,name=forgotten_producer,json=forgottenProducer,proto3" json:"forgotten_producer,omitempty"`
-	// It needs protocol version 2.
-	DeletedProducers []string `protobuf:"bytes,40,rep,name=deleted_producers,json=deletedProducers,proto3" json:"deleted_producers,omitempty"`
-	// They raise the fences of their producers, alone or with deleted_producers. They need protocol version 3.
+	DeletedProducers  []string               `protobuf:"bytes,40,rep,name=deleted_producers,json=deletedProducers,proto3" json:"deleted_producers,omitempty"`
+	// They raise the fences of their producers, alone or with deleted_producers.
 	ProducerFences []*ProducerFence `protobuf:"bytes,41,rep,name=producer_fences,json=producerFences,proto3" json:"producer_fences,omitempty"`
 	// Any record may also advance the timers that were pending before it, by a time that its writer has measured on its
 	// monotonic clock.
@@ -307,9 +306,9 @@ type Record struct {
 	ClearsKeyedState bool `protobuf:"varint,60,opt,name=clears_keyed_state,json=clearsKeyedState,proto3" json:"clears_keyed_state,omitempty"`
 	// If set, the new State.import_phase.
 	ImportPhase ImportPhase `protobuf:"varint,61,opt,name=import_phase,json=importPhase,proto3,enum=furrow.steplog.v1.ImportPhase" json:"import_phase,omitempty"`
-	// If not 0, the new State.min_revision. It needs protocol version 2.
+	// If not 0, the new State.min_revision.
 	MinRevision uint64 `protobuf:"varint,62,opt,name=min_revision,json=minRevision,proto3" json:"min_revision,omitempty"`
-	// If not 0, the new State.token_increment. It needs protocol version 3.
+	// If not 0, the new State.token_increment.
 	TokenIncrement uint64 `protobuf:"varint,90,opt,name=token_increment,json=tokenIncrement,proto3" json:"token_increment,omitempty"`
 	// If not 0, the new State.stable_ballot.
 	StableBallot uint64 `protobuf:"varint,92,opt,name=stable_ballot,json=stableBallot,proto3" json:"stable_ballot,omitempty"`
@@ -318,7 +317,7 @@ type Record struct {
 	// If set, the new State.code_kind.
 	CodeKind CodeKind `protobuf:"varint,111,opt,name=code_kind,json=codeKind,proto3,enum=furrow.steplog.v1.CodeKind" json:"code_kind,omitempty"`
 	// Steps that share a state checksum, and so commit together. All need replay. Their outputs are those of step, which
-	// has no other field. They need protocol version 3.
+	// has no other field.
 	BatchedSteps  []*BatchedStep `protobuf:"bytes,112,rep,name=batched_steps,json=batchedSteps,proto3" json:"batched_steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1058,8 +1057,6 @@ type Producer struct {
 	RequestStart *Producer `protobuf:"bytes,5,opt,name=request_start,json=requestStart,proto3" json:"request_start,omitempty"`
 	// The time of the message's step. It is set only in a State and in a listing, and is 0 if unknown.
 	UnixSeconds int64 `protobuf:"varint,6,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
-	// The fields below, and is_forgotten in a step, need protocol version 3.
-	//
 	// The next log index when the producer's first message was accepted. Of the steps, only that message's has it.
 	StartIndex uint64 `protobuf:"varint,7,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
 	// The run id of that message, or 0.
@@ -1071,7 +1068,7 @@ type Producer struct {
 	// Only in a State: the index of the record that set is_forgotten, or 0 if unknown.
 	ForgottenIndex uint64 `protobuf:"varint,11,opt,name=forgotten_index,json=forgottenIndex,proto3" json:"forgotten_index,omitempty"`
 	// Only for a spool: the hashes of the names of those of its clients that may repeat their input. A step has only the new
-	// ones, and a State and a reply have all, sorted. Nodes below protocol version 3 drop them.
+	// ones, and a State and a reply have all, sorted.
 	ClientHashes  []uint32 `protobuf:"varint,12,rep,packed,name=client_hashes,json=clientHashes,proto3" json:"client_hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2116,12 +2113,12 @@ type State struct {
 	MaxEvictedRunId uint64 `protobuf:"varint,43,opt,name=max_evicted_run_id,json=maxEvictedRunId,proto3" json:"max_evicted_run_id,omitempty"`
 	// The first message of each client edge after each forced recovery that has one.
 	GenerationStarts []*EdgePosition `protobuf:"bytes,44,rep,name=generation_starts,json=generationStarts,proto3" json:"generation_starts,omitempty"`
-	// The cluster generation of the first record, or 0 if an earlier release has written a checkpoint.
-	FirstGeneration uint64         `protobuf:"varint,45,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
-	DeadLetters     []*DeadLetter  `protobuf:"bytes,12,rep,name=dead_letters,json=deadLetters,proto3" json:"dead_letters,omitempty"`
-	LayoutVersion   uint64         `protobuf:"varint,60,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
-	LayoutReaders   *LayoutReaders `protobuf:"bytes,63,opt,name=layout_readers,json=layoutReaders,proto3" json:"layout_readers,omitempty"`
-	ImportPhase     ImportPhase    `protobuf:"varint,61,opt,name=import_phase,json=importPhase,proto3,enum=furrow.steplog.v1.ImportPhase" json:"import_phase,omitempty"`
+	// The hashes of the edges and names of the first deleted cursors.
+	DeletedConsumers []uint32       `protobuf:"fixed32,180,rep,packed,name=deleted_consumers,json=deletedConsumers,proto3" json:"deleted_consumers,omitempty"`
+	DeadLetters      []*DeadLetter  `protobuf:"bytes,12,rep,name=dead_letters,json=deadLetters,proto3" json:"dead_letters,omitempty"`
+	LayoutVersion    uint64         `protobuf:"varint,60,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
+	LayoutReaders    *LayoutReaders `protobuf:"bytes,63,opt,name=layout_readers,json=layoutReaders,proto3" json:"layout_readers,omitempty"`
+	ImportPhase      ImportPhase    `protobuf:"varint,61,opt,name=import_phase,json=importPhase,proto3,enum=furrow.steplog.v1.ImportPhase" json:"import_phase,omitempty"`
 	// The task has released the code of earlier revisions, which must not run another step.
 	MinRevision uint64 `protobuf:"varint,62,opt,name=min_revision,json=minRevision,proto3" json:"min_revision,omitempty"`
 	// No earlier record holds a current value of keyed state. It is 0 if the task has never written any.
@@ -2281,11 +2278,11 @@ func (x *State) GetGenerationStarts() []*EdgePosition {
 	return nil
 }
 
-func (x *State) GetFirstGeneration() uint64 {
+func (x *State) GetDeletedConsumers() []uint32 {
 	if x != nil {
-		return x.FirstGeneration
+		return x.DeletedConsumers
 	}
-	return 0
+	return nil
 }
 
 func (x *State) GetDeadLetters() []*DeadLetter {
@@ -2604,7 +2601,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"DeadLetter\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
-	"\apayload\x18\x03 \x01(\fR\apayload\"\x9e\v\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\"\xa7\v\n" +
 	"\x05State\x120\n" +
 	"\x06inputs\x18\x01 \x03(\v2\x18.furrow.steplog.v1.InputR\x06inputs\x129\n" +
 	"\aoutputs\x18\x02 \x03(\v2\x1f.furrow.steplog.v1.EdgePositionR\aoutputs\x129\n" +
@@ -2624,8 +2621,8 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x0fproducer_fences\x18) \x03(\v2 .furrow.steplog.v1.ProducerFenceR\x0eproducerFences\x126\n" +
 	"\x17max_evicted_incarnation\x18* \x01(\x04R\x15maxEvictedIncarnation\x12+\n" +
 	"\x12max_evicted_run_id\x18+ \x01(\x04R\x0fmaxEvictedRunId\x12L\n" +
-	"\x11generation_starts\x18, \x03(\v2\x1f.furrow.steplog.v1.EdgePositionR\x10generationStarts\x12)\n" +
-	"\x10first_generation\x18- \x01(\x04R\x0ffirstGeneration\x12@\n" +
+	"\x11generation_starts\x18, \x03(\v2\x1f.furrow.steplog.v1.EdgePositionR\x10generationStarts\x12,\n" +
+	"\x11deleted_consumers\x18\xb4\x01 \x03(\aR\x10deletedConsumers\x12@\n" +
 	"\fdead_letters\x18\f \x03(\v2\x1d.furrow.steplog.v1.DeadLetterR\vdeadLetters\x12%\n" +
 	"\x0elayout_version\x18< \x01(\x04R\rlayoutVersion\x12G\n" +
 	"\x0elayout_readers\x18? \x01(\v2 .furrow.steplog.v1.LayoutReadersR\rlayoutReaders\x12A\n" +
@@ -2637,7 +2634,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"tokenIndex\x12#\n" +
 	"\rstable_ballot\x18\\ \x01(\x04R\fstableBallot\x12)\n" +
 	"\x10reported_version\x18n \x01(\x04R\x0freportedVersion\x128\n" +
-	"\tcode_kind\x18o \x01(\x0e2\x1b.furrow.steplog.v1.CodeKindR\bcodeKind*k\n" +
+	"\tcode_kind\x18o \x01(\x0e2\x1b.furrow.steplog.v1.CodeKindR\bcodeKindJ\x04\b-\x10.*k\n" +
 	"\bCodeKind\x12\x19\n" +
 	"\x15CODE_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13CODE_KIND_STATELESS\x10\x01\x12\x13\n" +

@@ -1903,6 +1903,17 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DeletedConsumers) > 0 {
+		for iNdEx := len(m.DeletedConsumers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.DeletedConsumers[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DeletedConsumers)*4))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.CodeKind != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CodeKind))
 		i--
@@ -1970,13 +1981,6 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
-	}
-	if m.FirstGeneration != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstGeneration))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xe8
 	}
 	if len(m.GenerationStarts) > 0 {
 		for iNdEx := len(m.GenerationStarts) - 1; iNdEx >= 0; iNdEx-- {
@@ -3006,9 +3010,6 @@ func (m *State) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.FirstGeneration != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstGeneration))
-	}
 	if m.LayoutVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LayoutVersion))
 	}
@@ -3036,6 +3037,9 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.CodeKind != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CodeKind))
+	}
+	if len(m.DeletedConsumers) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.DeletedConsumers)*4)) + len(m.DeletedConsumers)*4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8057,25 +8061,6 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 45:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FirstGeneration", wireType)
-			}
-			m.FirstGeneration = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.FirstGeneration |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LayoutVersion", wireType)
@@ -8263,6 +8248,58 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 180:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				m.DeletedConsumers = append(m.DeletedConsumers, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.DeletedConsumers) == 0 {
+					m.DeletedConsumers = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					m.DeletedConsumers = append(m.DeletedConsumers, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedConsumers", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"furrow.example/furrow/internal/testing/knownbug"
 )
 
 func TestLateMessageWithoutRunIDIsNotStoredAgain(t *testing.T) {
@@ -14,6 +12,6 @@ func TestLateMessageWithoutRunIDIsNotStoredAgain(t *testing.T) {
 	require.NoError(t, f.publish(1, nil, "a"))
 	f.evictProducer(t)
 	inputCount := f.GetTaskStatus(f.task).InputCount
-	_ = f.publish(1, nil, "a") // A refusal would keep the promise too.
-	knownbug.ExpectFailure(t, "WRONG-14", f.GetTaskStatus(f.task).InputCount == inputCount)
+	require.ErrorContains(t, f.publish(1, nil, "a"), "run_id is required")
+	require.Equal(t, inputCount, f.GetTaskStatus(f.task).InputCount)
 }
