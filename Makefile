@@ -1,6 +1,6 @@
 TOOLS := $(CURDIR)/bin/tools
 
-.PHONY: build release test test-packages test-tools generate simulate defects
+.PHONY: build release test test-packages test-tools generate simulate defects models
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -69,7 +69,7 @@ GO_TEST := go test -timeout 45m
 GO_TEST_386 := GOARCH=386 GOMEMLIMIT=2GiB $(GO_TEST) -parallel 4
 
 # These packages start no goroutine, so the race detector would only make them four to ten times slower.
-DETERMINISTIC_PACKAGES := ./internal/node/... ./internal/testing/simulator/...
+DETERMINISTIC_PACKAGES := ./internal/node/... ./internal/testing/logmodel/... ./internal/testing/simulator/...
 PROCESS_PACKAGES := ./test/e2e ./test/audit ./internal/testing/testbed
 UNIT_PACKAGES = $(filter-out $(shell go list $(DETERMINISTIC_PACKAGES) $(PROCESS_PACKAGES)),$(shell go list ./...))
 
@@ -110,6 +110,10 @@ simulate:
 # Plants each defect of test/defects in a build overlay, and requires its check to fail.
 defects:
 	go test -v -count 1 -timeout 30m ./test/defects -plant
+
+# Checks the models of the log's rules at their larger bounds, and prints the state counts and the counterexamples.
+models:
+	GOMEMLIMIT=10GiB go test -v -count 1 -timeout 0 -p 1 -parallel 3 $(addprefix ./internal/testing/logmodel/,replication ownership availability) -deep
 
 generate: $(addprefix $(TOOLS)/,buf protoc-gen-go protoc-gen-go-vtproto protoc-gen-connect-go)
 	$(TOOLS)/buf generate
