@@ -1,0 +1,70 @@
+# Where the time goes when radio, CPU or disk is scarce
+
+## Before: the product of `bbb3013`
+
+The branch `baseline` is `bbb3013` with today's testbed and the transport's byte counters, so old and new can be timed with one testbed.
+Each column is one run of the unchanged scenario with its own seed, on one 32-core AMD EPYC VM with data on tmpfs: `narrowband` on 2 cores, the others
+on 12. Builds and tests ran on the same cores, so each column says how long nodes waited for one. Where that is above about 20 ms at p99, read
+the order of magnitude and not the digits.
+
+```sh
+furrow-testbed run scenarios/narrowband.yaml --report report.json --max-overtime 0s
+```
+
+| | `narrowband` | `mesh_faults` | `scarce_cpu` | `disk_stalls` |
+| --- | --- | --- | --- | --- |
+| Verdict | **Fails**: 2,924 of 5,118 messages overdue | Passes | Passes | Passes |
+| Delivery complete after the load | Not in 120 s | 18.1 s | 2.9 s | 0.7 s |
+| Failover p50 / p99 | 12.3 / 114 s, 7 of 23 unfinished | 6.3 / 50.7 s | 3.3 / 7.3 s | No loss |
+| Its limit | 2.3 s | 0.41 s | 0.41 s | |
+| Latency p50 / p99 | 5.9 / 90 s, of those delivered | 14.3 / 79 s | 0.8 / 6.1 s | 3.9 / 16.4 s |
+| `goodput_ratio` of each fault | 0.18, 0.04, 0.01, 0.12 | 0.10, 0.29, 1.42 | 0.40, 0.40 | |
+| False failovers | 5 | 39 | 3 | 2 |
+| Moves: failure, degradation, rebalancing | 28, 0, 0 | 149, 88, 28 | 111, 156, 6 | 2, 174, 43 |
+| Amplification; packets per node and second | 717; 649 | 6.7; 716 | 13.9; 489 | 5.1; 1,046 |
+| Bytes: probes, retransmissions, handshakes | 31%, 29%, 10% | 5%, 7%, under 1% | 8%, 11%, 4% | 1%, 6%, under 1% |
+| Bytes: `log` | 4% | 47% | 35% | 58% |
+| CPU: median, busiest node | 5%, 6% of a core | 5%, 7% of a core | **76%, 87% of the limit** | 9%, 18% of a core |
+| Own link | **85%, 95%** | 2%, 3% | 11%, 19% | 39%, 71% |
+| Cell; backhaul | | **75%, 78%; 65%, 87%** | | |
+| Disk: an fsync in progress | 34%, 55% | 45%, 59% | 68%, 84% | 65%, 86% |
+| Wait for a core, p50 / p99; steal | 2 / 68 ms; 4% | 4 / 194 ms; 1% | 1 / 88 ms with the limit's pauses; 1% | 1 / 8 ms; 0% |
+
+Other runs: `narrowband` on the testbed of `bbb3013` had a failover of 33.8 / 144 s, with 14 of 32 unfinished, and an amplification of 797.
+`scarce_cpu`, with 11% of steal time, had 3.9 / 10.7 s and a `goodput_ratio` of 0.22. Both of its runs are far better than the 44 s that were measured
+before. The limit is a multiple of the CPU time of warmup, which a busy host probably inflates; that was not checked.
+
+### When each phase ends
+
+Seconds since the fault, as p50 / p90 / last, with the number of samples in which the phase was seen. A phase that had finished before the
+assignment, or whose log message never came, is not seen, so the rows describe different subsets. [The testbed's page](../../docs/testbed.md#time-breakdown)
+counts the limits: the longest fade, two round trips and one fsync.
+
+| Phase | `narrowband` | Limit | `mesh_faults` | `scarce_cpu` | Limit of both |
+| --- | --- | --- | --- | --- | --- |
+| suspicion | 1.0 / 1.0 / 1.0 (20) | 0.07 | 0.5 / 2.1 / 2.1 (98) | 0.2 / 0.3 / 0.3 (81) | 0.03 |
+| verdict | 2.4 / 2.8 / 2.8 (20) | 2.07 | 5.4 / 19.4 / 19.4 (98) | 0.4 / 0.7 / 0.7 (81) | 0.33 |
+| consensus | 2.8 / 2.8 / 2.8 (2) | 2.07 | (0) | 1.6 / 1.8 / 4.6 (71) | 0.33 |
+| notify | 4.5 / 8.0 / 13.5 (20) | 2.07 | 6.9 / 20.0 / 44.8 (97) | 1.3 / 1.9 / 4.6 (81) | 0.33 |
+| fence | 2.8 / 2.8 / 2.8 (2) | 2.07 | 37.3 / 48.6 / 48.6 (5) | 1.7 / 4.8 / 4.8 (4) | 0.33 |
+| restore | 2.9 / 2.9 / 2.9 (2) | 2.07 | 9.2 / 38.7 / 52.7 (19) | 1.6 / 5.0 / 5.7 (16) | 0.33 |
+| replay | 6.3 / 10.4 / 10.4 (7) | 2.07 | 8.6 / 23.9 / 52.9 (34) | 1.9 / 3.8 / 5.9 (39) | 0.33 |
+| manifest | 4.4 / 17.6 / 17.6 (3) | 2.07 | 19.2 / 55.7 / 55.7 (6) | 1.9 / 4.0 / 5.9 (37) | 0.33 |
+| commit | 6.5 / 37.9 / 40.2 (18) | 2.22 | 8.3 / 22.8 / 55.7 (97) | 3.0 / 4.3 / 6.8 (80) | 0.39 |
+| delivery | 12.3 / 114 / 114 (23) | 2.28 | 6.3 / 22.0 / 57.4 (174) | 3.3 / 4.7 / 7.3 (81) | 0.41 |
+| The 20 slowest, by their longest phase | 7 unfinished, 4 commit, 4 notify, 5 others | | 8 verdict, 5 delivery, 3 notify, 3 commit, 1 other | 10 commit, 3 replay, 3 delivery, 4 others | |
+
+In `mesh_faults`, 76 samples belong to the roams. They have only a `delivery`, and took 3.1 s at p50; the 98 of the lost zone took 9.3 / 57.4 s.
+
+### Why
+
+- **`narrowband`: the links are busy, with traffic about traffic.** The load needs a tenth of a link. Probes, retransmissions and handshakes are 70% of the bytes,
+  and the log 4%. Packets per node and second rise from about 200 before the first fault to 700 to 900 *after* load and faults have ended. CPUs and disks wait.
+  Detection is within 20% of its limit; everything that needs a round trip afterwards waits in full queues.
+- **`mesh_faults`: the cells are busy.** With the whole load and no fault, the busiest cell and link are at about 55%, and latency is 0.6 s. Eleven seconds into warmup, before any
+  fault, the busiest cell reached 100% and packets per node tripled; results nearly stopped for 5 s, and latency stayed above 6 s until the cut. The trigger was not
+  identified. The same happened in one of six runs of 24 nodes at the same load, on a quiet host. So this run's `goodput_ratio` has a disturbed reference, and its latency includes that backlog.
+  The cut took the packets from 700 to 1,500 per node and second, and results from 850 to 35 a second for 7 s. Verdicts took up to 19 s, because votes share the full cells.
+- **`scarce_cpu`: the CPUs are busy, and recovery adds to their work.** Consensus takes 1.1 s and the first commit 0.9 s at p50, where a round trip and an fsync take 0.06 s.
+  Degradation moves 156 tasks, more than the failure did, between nodes that are all equally short.
+- **`disk_stalls`: nothing is saturated; nodes wait for each other.** Stalls of 1 s make nodes degraded, which moves 174 tasks, and the slowest result takes 25 s.
