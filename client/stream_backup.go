@@ -30,7 +30,7 @@ func (s *streamSupervisor) maintainBackup(ctx context.Context) (isSettled bool) 
 
 func (s *streamSupervisor) handleBackupEvent(event streamEvent) {
 	if event.err != nil {
-		s.backup, s.nextBackup = nil, time.Now().Add(minExclusion)
+		s.backup, s.nextBackup = nil, time.Now().Add(minExclusion+s.client.getSilenceExtension())
 		return
 	}
 	s.backup.backupRoute = event.route

@@ -24,6 +24,18 @@ probe rate of four, so a node in a fade does not probe each of its clients at th
 
 A node lengthens its keepalive interval only for a client that sets `follows_failure_timeout`, because 250 ms is documented.
 
+## A failed route
+
+With those changes, the cut link of `mesh_faults` still made clients and the API send 70 to 95 handshake packets per node and second, and seven times their
+usual bytes. Full queues silenced one stream after another, and each silence cost four dial attempts and the unacknowledged messages. Now:
+
+- A client keeps a silent connection for 3 s instead of 0.6 s, and dials twice instead of four times.
+- After two silences in 10 s, a stream waits 3 s for its node, and stays where it is instead of following routes. A third real loss in those 10 s costs it 2.4 s more.
+- The congestion controller obeys the rate at which its link last overflowed, as the transport between nodes does.
+
+Together they lower the bytes per payload byte in `TestRepeatedSilencesOfAllNodesCauseFewRepetitions` from 3.03 to 2.24; I had guessed below 2. The rest is
+what the outages drop. The client without any node sends 43 kbit/s.
+
 ## Reordering, and the QUIC library
 
 The fork of quic-go declares a packet lost when three later ones are acknowledged. With 50 ms of reordering at 20 Mbit/s that is nearly every packet.

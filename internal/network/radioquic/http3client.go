@@ -18,7 +18,12 @@ import (
 	"furrow.example/furrow/internal/base/timescale"
 )
 
-const clientKeepAlivePeriod = 15 * time.Second
+const (
+	clientKeepAlivePeriod = 15 * time.Second
+	// clientDialCount is below HedgeCount because clients dial when a node is silent, and so often dial a lost one. Each
+	// attempt then sends about 10 kB.
+	clientDialCount = 2
+)
 
 // HTTP3Transport is an http.RoundTripper with one connection per address. Requests are full duplex.
 // It never repeats a request; after a connection fails, the next request dials again.
@@ -107,7 +112,7 @@ func (t *HTTP3Transport) waitForConnection(ctx context.Context, address string) 
 
 func (t *HTTP3Transport) runConnection(ctx context.Context, address string, connection *clientConnection) {
 	hedgeInterval := t.endpoint.getTimeScale().ComputeHedgeDelay(t.GetRoundTripTime())
-	conn, err := t.endpoint.Dial(ctx, slices.Repeat([]string{address}, HedgeCount), hedgeInterval, t.tlsConfig)
+	conn, err := t.endpoint.Dial(ctx, slices.Repeat([]string{address}, clientDialCount), hedgeInterval, t.tlsConfig)
 	if err != nil {
 		t.removeConnection(address, connection)
 		connection.err = fmt.Errorf("dial %s: %w", address, err)
