@@ -4,6 +4,7 @@ package stablequote
 
 import (
 	"strconv"
+	"strings"
 	"unicode"
 	"unicode/utf8"
 
@@ -19,6 +20,9 @@ var assignedCharacters = rangetable.Assigned(unicodeVersion)
 func Append(buffer []byte, text string) []byte { return appendQuoted(buffer, text, assignedCharacters) }
 
 func appendQuoted(buffer []byte, text string, assigned *unicode.RangeTable) []byte {
+	if !strings.ContainsFunc(text, func(character rune) bool { return character >= utf8.RuneSelf }) {
+		return strconv.AppendQuote(buffer, text)
+	}
 	buffer = append(buffer, '"')
 	var scratch [16]byte
 	for len(text) > 0 {

@@ -11,7 +11,7 @@ import threading
 import time
 import traceback
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from types import FrameType
 from typing import Any
@@ -29,14 +29,15 @@ _VERSION_VARIABLE = "FURROW_TASK_PROTOCOL"
 _SOCKET_VARIABLE = "FURROW_TASK_FD"
 _HEADER = struct.Struct("<cI")
 _UINT32 = struct.Struct("<I")
-_UINT64 = struct.Struct("<Q")
 _TRAITS = struct.Struct("<I??")
 _DETERMINANTS = struct.Struct("<qQQ?I")
 _ENTRY_VALUE = struct.Struct("<?I")
 _TIMER = struct.Struct("<q?")
 _BATCH_LIMIT = struct.Struct("<QQ")
 _ZERO = _UINT32.pack(0)
-_BOOLS = b"\x00", b"\x01"
+# A result starts with its step number and ends_batch. Earlier versions have a part of that.
+_RESULT_PREFIX = struct.Struct("<Q?")
+_RESULT_PREFIX_BYTES = {3: 8, 4: 9}
 
 
 class _Decoder:
@@ -184,9 +185,12 @@ class _Server:
         return _Decoder(self._reader.read(self._read_header()[1]))
 
     def write_frame(self, frame_type: bytes, *body_parts: bytes | memoryview) -> None:
+        self._write_parts(_HEADER.pack(frame_type, sum(map(len, body_parts))), body_parts)
+
+    def _write_parts(self, header: bytes, body_parts: Sequence[bytes | memoryview]) -> None:
         if os.getpid() != self._process_id:
             raise RuntimeError("a forked process can neither read keyed state nor return from the handler")
-        self._writer.write(_HEADER.pack(frame_type, sum(map(len, body_parts))))
+        self._writer.write(header)
         self._writer.writelines(body_parts)  # Joining them would double the memory of a large step.
         self._writer.flush()
 
@@ -226,6 +230,7 @@ class _Server:
     def _run_batch(self, instance: Instance, request: _Decoder) -> None:
         timeout_ns, remaining_bytes = request.read_batch_limit() if self._version >= _LIMIT_VERSION else (0, 0)
         deadline_ns = time.monotonic_ns() + timeout_ns
+        prefix_bytes = _RESULT_PREFIX_BYTES.get(self._version, 0)
         self._later_steps.extend(request.read_step() for _ in range(request.read_uint32()))
         while self._later_steps:
             step = self._later_steps.popleft()
@@ -234,13 +239,14 @@ class _Server:
             if VALUE_NAME in effects.writes:
                 self._prefetched_values[step.message.key] = effects.writes[VALUE_NAME]
             self._step_count += 1
-            step_number = _UINT64.pack(self._step_count) if self._version > _UNNUMBERED_VERSION else b""
             parts = _encode_effects(effects, instance.is_keyed)
-            remaining_bytes -= sum(map(len, parts))
+            size = sum(map(len, parts))
+            remaining_bytes -= size
             ends_batch = timeout_ns > 0 and (remaining_bytes <= 0 or time.monotonic_ns() >= deadline_ns)
             if ends_batch:
                 self._later_steps.clear()
-            self.write_frame(b"p", step_number, _BOOLS[ends_batch] if self._version >= _LIMIT_VERSION else b"", *parts)
+            prefix = _RESULT_PREFIX.pack(self._step_count, ends_batch)[:prefix_bytes]
+            self._write_parts(_HEADER.pack(b"p", prefix_bytes + size) + prefix, parts)
             del effects, parts  # Frees the outputs before the next step runs.
         self._prefetched_values.clear()
 

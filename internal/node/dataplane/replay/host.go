@@ -39,7 +39,9 @@ type Config struct {
 
 // New returns a Replayer that waits for SetHistory. It adds its outcome to trials if the log does not confirm it.
 func New(config Config, trials *Trials) *Replayer {
-	return &Replayer{host: config.Host, id: config.Task, clock: config.Clock, inbox: config.Inbox, instance: config.Instance, trials: trials}
+	return &Replayer{
+		host: config.Host, id: config.Task, taskName: config.Task.String(), clock: config.Clock, inbox: config.Inbox, instance: config.Instance, trials: trials,
+	}
 }
 
 // NewContinuous returns a Replayer that follows history while it grows. The inbox must be at the start of its replay.

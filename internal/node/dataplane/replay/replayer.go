@@ -21,6 +21,7 @@ import (
 type Replayer struct {
 	host     Host
 	id       ident.TaskID
+	taskName string
 	clock    platform.Clock
 	inbox    Inbox
 	instance *taskcode.Instance
@@ -188,7 +189,7 @@ func (r *Replayer) replayBatch() {
 // takeMessage returns the input of a logged step, unless it has yet to arrive.
 func (r *Replayer) takeMessage(step *steplogpb.Step) (message task.Message, found bool, err error) {
 	if published := step.GetPublished(); published != nil {
-		return stepcodec.NewPublishedMessage(r.id, published), true, nil
+		return stepcodec.NewPublishedMessage(r.taskName, published), true, nil
 	}
 	if timer := step.GetTimer(); timer != nil {
 		return stepcodec.NewTimerMessage(r.id, timer), true, nil

@@ -4,8 +4,10 @@ package stepcodec
 
 import (
 	"cmp"
-	"fmt"
+	"encoding/binary"
+	"encoding/hex"
 	"hash/crc32"
+	"strconv"
 	"time"
 
 	"furrow.example/furrow/internal/execution/executor"
@@ -33,15 +35,18 @@ func DecodeInput(pipeline *furrowv1.PipelineSpec, input proxy.Input) (message ta
 	return task.Message{ID: input.ID, Key: input.Key, Payload: input.Payload, Stage: stageName}, control
 }
 
-// NewPublishedMessage includes the running hash in the id, because a producer may reuse the sequence number of a
-// message that was never acknowledged.
-func NewPublishedMessage(id ident.TaskID, published *steplogpb.Published) task.Message {
+// NewPublishedMessage returns a message to the task whose id has the text taskName. Its own id includes the running hash,
+// because a producer may reuse the sequence number of a message that was never acknowledged.
+func NewPublishedMessage(taskName string, published *steplogpb.Published) task.Message {
 	producer := published.Producer
-	messageID := fmt.Sprintf("%s/published/%s/%d/%08x", id, producer.GetName(), producer.GetSequence(), producer.GetHash()>>32)
+	var hash [4]byte
+	binary.BigEndian.PutUint32(hash[:], uint32(producer.GetHash()>>32))
+	// fmt.Sprintf took an eighth of the CPU time of an owner of small messages.
+	suffix := hex.AppendEncode(append(strconv.AppendUint(make([]byte, 0, 64), producer.GetSequence(), 10), '/'), hash[:])
 	if producer.GetIncarnation() != 0 {
-		messageID += fmt.Sprintf("-%d", producer.GetIncarnation())
+		suffix = strconv.AppendUint(append(suffix, '-'), producer.GetIncarnation(), 10)
 	}
-	return task.Message{ID: messageID, Key: string(published.Key), Payload: published.Payload}
+	return task.Message{ID: taskName + "/published/" + producer.GetName() + "/" + string(suffix), Key: string(published.Key), Payload: published.Payload}
 }
 
 // NewTimerMessage returns the message with which a timer of the task expires.

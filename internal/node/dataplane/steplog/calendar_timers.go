@@ -1,7 +1,6 @@
 package steplog
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -11,7 +10,10 @@ import (
 
 // GetTimerID returns the id of the message with which a timer of the task expires.
 func GetTimerID(id ident.TaskID, timer *steplogpb.Timer) string {
-	return cmp.Or(timer.MessageId, fmt.Sprintf("%s/timer/%s/%d", id, timer.Name, timer.Index))
+	if timer.MessageId != "" {
+		return timer.MessageId
+	}
+	return fmt.Sprintf("%s/timer/%s/%d", id, timer.Name, timer.Index)
 }
 
 // ConvertCalendarTimers returns a step that sets the timers of an owner of protocol version 1 again, or nil if there are

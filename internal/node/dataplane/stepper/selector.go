@@ -17,6 +17,7 @@ import (
 type inputSelector struct {
 	*Stepper
 	instance   *taskcode.Instance
+	taskName   string
 	timers     *timerQueue
 	needsStart bool
 	// deferred was taken from its source, and starts the next batch.
@@ -40,6 +41,7 @@ func newInputSelector(stepper *Stepper, instance *taskcode.Instance) *inputSelec
 	return &inputSelector{
 		Stepper:    stepper,
 		instance:   instance,
+		taskName:   stepper.Env.ID.String(),
 		timers:     newTimerQueue(stepper.Env.Clock, state.ListTimers(), stepper.Appender.GetUnloggedTime(), stepper.Env.ScheduleAdvance),
 		needsStart: instance.Traits.HasStart && !state.HasStarted() && state.ImportPhase() == steplogpb.ImportPhase_IMPORT_PHASE_UNSPECIFIED,
 	}
@@ -210,7 +212,7 @@ func (s *inputSelector) takeMessage() *Step {
 	}
 	if published := s.Publishes.TakeMessage(); published != nil {
 		step := &steplogpb.Step{Input: &steplogpb.Step_Published{Published: &steplogpb.Published{Producer: published.Producer}}}
-		return &Step{Message: stepcodec.NewPublishedMessage(s.Env.ID, published), Logged: step}
+		return &Step{Message: stepcodec.NewPublishedMessage(s.taskName, published), Logged: step}
 	}
 	return nil
 }
