@@ -92,3 +92,24 @@ func TestVoterInAFadeLeavesRetransmissionToItsTransport(t *testing.T) {
 	c.Heal()
 	c.waitUntil(time.Second, "the proposal has executed", func() bool { return c.hasPipeline("n1", 1) })
 }
+
+type backloggedNetwork struct{ platform.Network }
+
+func (n backloggedNetwork) MeasureUplink() platform.Uplink {
+	return platform.Uplink{BytesPerSecond: n.Network.MeasureUplink().BytesPerSecond, Backlog: time.Second}
+}
+
+func TestNodeWithAFullLinkToleratesMoreLostPolls(t *testing.T) {
+	t.Parallel()
+	measureDisconnectionTime := func(isBehind bool) time.Duration {
+		c := startCluster(t, 1, 12, 5)
+		if env := c.Host("n11").Env(); isBehind {
+			*env.Budget = *platform.NewBudget(env.Clock, backloggedNetwork{env.Network})
+		}
+		startTime := c.Now()
+		c.Isolate("n11")
+		c.waitUntil(10*time.Second, "n11 is disconnected", func() bool { return !c.services["n11"].IsConnected() })
+		return c.Now() - startTime
+	}
+	require.Greater(t, measureDisconnectionTime(true), 2*measureDisconnectionTime(false))
+}

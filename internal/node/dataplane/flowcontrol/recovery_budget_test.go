@@ -7,8 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const fastBytesPerSecond = 100 << 20
-
 func TestRecoveryWindowFitsASlowLink(t *testing.T) {
 	const roundTripTime = 125 * time.Millisecond
 	var window RecoveryWindow
@@ -38,8 +36,8 @@ func TestRecoveryWindowFollowsTheDeliveredRate(t *testing.T) {
 	const bytesPerMillisecond = 10_000
 	var window RecoveryWindow
 	for now := time.Millisecond; now <= time.Second; now += time.Millisecond {
-		window.RecordDelivery(bytesPerMillisecond, fastBytesPerSecond, 0, now)
+		window.RecordDelivery(bytesPerMillisecond, 100*fastBytesPerSecond, 0, now)
 	}
-	require.InEpsilon(t, bytesPerMillisecond*recoveryWindowTime.Milliseconds(), window.RecordDelivery(0, fastBytesPerSecond, 0, time.Second), 0.05)
-	require.Equal(t, minRecoveryWindowBytes, window.RecordDelivery(0, fastBytesPerSecond, 0, 2*time.Second))
+	require.InEpsilon(t, bytesPerMillisecond*recoveryWindowTime.Milliseconds(), window.RecordDelivery(0, 100*fastBytesPerSecond, 0, time.Second), 0.05)
+	require.Equal(t, minRecoveryWindowBytes, window.RecordDelivery(0, 100*fastBytesPerSecond, 0, 2*time.Second))
 }

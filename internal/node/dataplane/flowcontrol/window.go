@@ -23,6 +23,8 @@ const (
 
 // LinkUsage is what decides a log's share of NodeWindowBytes.
 type LinkUsage struct {
+	// LinkBytesPerSecond is the rate of the node's uplink; see ScaleToLink.
+	LinkBytesPerSecond int64
 	// BaselineRate is the log's rate in KiB/s; see RateEstimator.
 	BaselineRate int64
 	// OtherLogsBytes is the uncommitted data of the node's other logs.
@@ -38,17 +40,19 @@ func (u LinkUsage) ComputeShareBytes() int64 {
 	if u.BacklogWeight > 0 || u.IsDiskPressured {
 		return u.ComputeWeightedBytes()
 	}
-	return min(max(NodeWindowBytes-u.OtherLogsBytes, GuaranteedWindowBytes, u.ComputeWeightedBytes()), maxShareBytes)
+	return min(max(u.scale(NodeWindowBytes)-u.OtherLogsBytes, u.scale(GuaranteedWindowBytes), u.ComputeWeightedBytes()), u.scale(maxShareBytes))
 }
 
 // ComputeWeightedBytes returns the log's share on a saturated link.
 func (u LinkUsage) ComputeWeightedBytes() int64 {
-	rateBytes := min(max((u.BaselineRate<<10)*weightedShareTime.Milliseconds()/1000, GuaranteedWindowBytes/2), maxShareBytes)
+	rateBytes := min(max((u.BaselineRate<<10)*weightedShareTime.Milliseconds()/1000, u.scale(GuaranteedWindowBytes/2)), u.scale(maxShareBytes))
 	if u.BacklogWeight == 0 {
 		return rateBytes
 	}
-	return max(NodeWindowBytes*u.BacklogWeight/max(u.BacklogWeight, u.TotalBacklogWeight), rateBytes/3)
+	return max(u.scale(NodeWindowBytes)*u.BacklogWeight/max(u.BacklogWeight, u.TotalBacklogWeight), rateBytes/3)
 }
+
+func (u LinkUsage) scale(byteCount int64) int64 { return ScaleToLink(byteCount, u.LinkBytesPerSecond) }
 
 // SendWindow bounds the uncommitted bytes of a log by its share, and what it commits in one windowInterval. A fast link
 // then stays busy, and on a slow one neither the queue nor the tail that a failover must copy grows long.

@@ -26,3 +26,15 @@ func TestCommitOfAWholeWindowDoesNotSustainThatWindow(t *testing.T) {
 	require.InEpsilon(t, 10_000, steady.ComputeLimitBytes(LinkUsage{})-maxShareBytes, 0.01)
 	require.InEpsilon(t, 10_000, bursty.ComputeLimitBytes(LinkUsage{})-maxShareBytes, 0.01)
 }
+
+func TestWindowQueuesNoLongerOnASlowLink(t *testing.T) {
+	var window SendWindow
+	computeQueueSeconds := func(usage LinkUsage) float64 {
+		return float64(window.ComputeLimitBytes(usage)) / float64(usage.LinkBytesPerSecond)
+	}
+	for _, usage := range []LinkUsage{{}, {OtherLogsBytes: NodeWindowBytes}, {BacklogWeight: 1, TotalBacklogWeight: 2}} {
+		slow := usage
+		usage.LinkBytesPerSecond, slow.LinkBytesPerSecond = fastBytesPerSecond, fastBytesPerSecond/16
+		require.InEpsilon(t, computeQueueSeconds(usage), computeQueueSeconds(slow), 0.01)
+	}
+}

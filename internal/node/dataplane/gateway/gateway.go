@@ -36,6 +36,7 @@ type Detector interface {
 type Replicas interface {
 	steplog.Replicas
 	IsKnownReplica(task ident.TaskID, name string) bool
+	ExpectsTakeover(task ident.TaskID, ownerHealth detector.Health) bool
 }
 
 // Gateway is one node's access to all tasks.
@@ -94,14 +95,14 @@ func (g *Gateway) orderNodes(record *controlstate.Task, prefersStandby bool) (pr
 	if record.Standby == "" || g.detector.Health(record.Standby) == detector.Failed {
 		return record.Owner.Name, ""
 	}
-	if prefersStandby || g.detector.Health(record.Owner.Name) != detector.Alive {
+	if prefersStandby || g.logs.ExpectsTakeover(record.ID, g.detector.Health(record.Owner.Name)) {
 		return record.Standby, record.Owner.Name
 	}
 	return record.Owner.Name, record.Standby
 }
 
 // SelectProducerNodes returns the nodes whose gateways producers of task should use. Either may be "". The owner is
-// preferred, because any other node forwards each payload. From the first suspicion of the owner it is the standby, so
+// preferred, because any other node forwards each payload. Once a takeover is expected it is the standby, so
 // that the unacknowledged messages arrive there before the assignment does.
 func (g *Gateway) SelectProducerNodes(task ident.TaskID) (preferred, fallback string) {
 	record, found := g.control.State().Task(task)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/platform"
@@ -184,7 +185,7 @@ func (s *session) buildDelivery() *proxypb.Delivery {
 	if s.outbox.isCommitted {
 		delivery.EndSequence, delivery.IsFinal = new(s.edge.end.Sequence), s.edge.isFinal
 	}
-	for start := s.sentBytes; s.hasSendableMessage() && s.sentBytes-start < deliveryBytes; {
+	for end := s.sentBytes + s.computeDeliveryBytes(); s.hasSendableMessage() && s.sentBytes < end; {
 		delivery.Parts = append(delivery.Parts, s.takePart())
 	}
 	if len(delivery.Parts) > 0 || delivery.TrimmedSequence != 0 || delivery.IsFinal && !delivery.NeedsProgress {
@@ -192,6 +193,11 @@ func (s *session) buildDelivery() *proxypb.Delivery {
 		delivery.NeedsProgress = delivery.NeedsProgress || s.hasCreditedMessage() && !s.hasSendableMessage()
 	}
 	return delivery
+}
+
+// computeDeliveryBytes keeps a delivery from delaying the replies of the logs behind it for seconds on a slow link.
+func (s *session) computeDeliveryBytes() uint64 {
+	return uint64(flowcontrol.ScaleToLink(deliveryBytes, s.outbox.proxy.env.Network.MeasureUplink().BytesPerSecond))
 }
 
 // takePart returns the next part of the feed's first message, and charges it to the credit.

@@ -21,7 +21,9 @@ const maxForwarderBytes = 2 * flowcontrol.NodeWindowBytes
 //
 // A forwarded write is equivalent to one that the network has delayed, so the choice never affects safety.
 func (l *Log) chooseForwarder() (forwarder, target *follower) {
-	if l.service.uncommittedBytes < minForwardingExcessBytes || l.phase != phaseOpen {
+	linkRate := l.service.measureLinkRate()
+	minExcessBytes := flowcontrol.ScaleToLink[int64](minForwardingExcessBytes, linkRate)
+	if l.service.uncommittedBytes < minExcessBytes || l.phase != phaseOpen {
 		return nil, nil
 	}
 	getUncommittedBytes := func(f *follower) int64 { return l.peers.get(f.member.Name).uncommittedBytes }
@@ -29,8 +31,8 @@ func (l *Log) chooseForwarder() (forwarder, target *follower) {
 	if getUncommittedBytes(target) <= getUncommittedBytes(forwarder) {
 		forwarder, target = target, forwarder
 	}
-	if l.service.uncommittedBytes-getUncommittedBytes(forwarder) < minForwardingExcessBytes ||
-		getUncommittedBytes(forwarder) > maxForwarderBytes || !l.allowsForwarding(forwarder) || !l.allowsForwarding(target) {
+	if l.service.uncommittedBytes-getUncommittedBytes(forwarder) < minExcessBytes ||
+		getUncommittedBytes(forwarder) > flowcontrol.ScaleToLink[int64](maxForwarderBytes, linkRate) || !l.allowsForwarding(forwarder) || !l.allowsForwarding(target) {
 		return nil, nil
 	}
 	return forwarder, target

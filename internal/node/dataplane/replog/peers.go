@@ -106,7 +106,7 @@ func (t *peerTable) getOrCreate(name string) *peer {
 
 // observeBatch records the sender of a batch and its load. It reports whether logs that got no message must react:
 // because the sender has restarted, or the level of its filling disk has changed.
-func (t *peerTable) observeBatch(from ident.Member, batch *replogpb.Batch) (hasChanged bool) {
+func (t *peerTable) observeBatch(from ident.Member, batch *replogpb.Batch, linkBytesPerSecond int64) (hasChanged bool) {
 	usage := flowcontrol.Disk{
 		LogCount:      int64(batch.LogCount),
 		UsedBytes:     min(max(batch.LiveBytes, 0), flowcontrol.MaxDiskBytes),
@@ -118,7 +118,7 @@ func (t *peerTable) observeBatch(from ident.Member, batch *replogpb.Batch) (hasC
 	hasChanged = sender.member != from || computeFillLevel(sender.usage) != computeFillLevel(usage)
 	sender.member, sender.usage, sender.usageTime = from, usage, t.env.Clock.Now()
 	sender.uncommittedBytes, sender.followedBacklogWeight = max(batch.UncommittedBytes, 0), batch.FollowedBacklogWeight
-	if sender.uncommittedBytes >= flowcontrol.NodeWindowBytes {
+	if sender.uncommittedBytes >= flowcontrol.ScaleToLink[int64](flowcontrol.NodeWindowBytes, linkBytesPerSecond) {
 		sender.saturationTime = sender.usageTime
 	}
 	sender.lag = time.Duration(batch.LagMilliseconds) * time.Millisecond

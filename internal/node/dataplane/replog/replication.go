@@ -135,7 +135,7 @@ func (l *Log) sendEntries(f, target *follower, class platform.Class, firstIndex,
 			l.alarm.FireWithin(platform.CongestionPollInterval)
 			break
 		}
-		entries := l.loadEntries(index, min(lastIndex, l.layout.FindHeld(f.sent, index)-1), maxBytes)
+		entries := l.loadEntries(index, min(lastIndex, l.layout.FindHeld(f.sent, index)-1), flowcontrol.ScaleToLink(maxBytes, l.service.measureLinkRate()))
 		extent, byteCount, _ := measureEntries(entries)
 		if byteCount == 0 {
 			continue // The entry is damaged, and no longer stored locally.

@@ -11,6 +11,8 @@ import (
 	"furrow.example/furrow/internal/base/timescale"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/detector"
+	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
 	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
@@ -279,4 +281,22 @@ func TestWritesOfOneFsyncShareOneReply(t *testing.T) {
 	}
 	owner.waitUntilCommitted(time.Second)
 	require.Equal(t, 2, replyCount, "the first write has an fsync of its own")
+}
+
+func TestOverloadedNodeExpectsATakeoverOnlyAtAVerdict(t *testing.T) {
+	t.Parallel()
+	c, owner := startLog(t, 8, 1)
+	standby, task := c.nodes["n1"].service, owner.history.task
+	require.True(t, standby.ExpectsTakeover(task, detector.Suspected))
+
+	endOverload := c.overloadNode("n1")
+	require.False(t, standby.ExpectsTakeover(task, detector.Suspected))
+	require.True(t, standby.ExpectsTakeover(task, detector.Failed))
+	endOverload()
+	c.RunFor(time.Second)
+	require.True(t, standby.ExpectsTakeover(task, detector.Suspected))
+
+	owner.commitEntries(flowcontrol.NodeWindowBytes/MaxEntryBytes+1, MaxEntryBytes)
+	forwarder := c.nodes[owner.listReplicas()[2]].service
+	require.False(t, forwarder.ExpectsTakeover(task, detector.Suspected), "the owner's link is full")
 }

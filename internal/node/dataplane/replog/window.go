@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/detector"
 	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
 	"furrow.example/furrow/internal/platform"
 )
@@ -22,6 +23,7 @@ func (l *Log) isWithinWindow() bool {
 // measureLinkUsage covers this node's uplink, and the downlinks of the followers.
 func (l *Log) measureLinkUsage() flowcontrol.LinkUsage {
 	usage := flowcontrol.LinkUsage{
+		LinkBytesPerSecond: l.service.measureLinkRate(),
 		BaselineRate:       l.getLoad(),
 		OtherLogsBytes:     l.service.uncommittedBytes - l.uncommittedBytes,
 		BacklogWeight:      l.getBacklogWeight(),
@@ -38,10 +40,25 @@ func (l *Log) getBacklogWeight() int64 {
 	return l.window.ComputeBacklogWeight(l.getLoad(), l.env.Clock.Now())
 }
 
+// measureLinkRate returns the rate of the uplink in bytes per second. Each step asks, so it is measured once per round trip or so.
+func (s *Service) measureLinkRate() int64 {
+	if now := s.env.Clock.Now(); s.linkBytesPerSecond == 0 || now-s.linkRateTime >= replyMargin {
+		s.linkBytesPerSecond, s.linkRateTime = s.env.Network.MeasureUplink().BytesPerSecond, now
+	}
+	return s.linkBytesPerSecond
+}
+
 // IsLagging reports whether this node or a follower is short of CPU time. Each write then costs time that others wait for.
 func (l *Log) IsLagging() bool {
 	return platform.MeasureLag(l.env.Network) > 0 ||
 		slices.ContainsFunc(l.followers, func(f *follower) bool { return l.peers.get(f.member.Name).lag > 0 })
+}
+
+// ExpectsTakeover reports whether this node should spend traffic on a failover of task, whose owner has health. A suspicion
+// justifies that only while neither node is overloaded: it is otherwise the likely result of lost heartbeats, and the
+// prefetched inputs and repeated publishes would cause more of them.
+func (s *Service) ExpectsTakeover(task ident.TaskID, health detector.Health) bool {
+	return health == detector.Failed || health == detector.Suspected && !s.env.Budget.IsBehind() && !s.IsOverloaded(task)
 }
 
 // IsOverloaded reports whether the send window limits a log that this node follows, or has recently limited all logs of its owner.

@@ -125,9 +125,9 @@ func (s *Set) checkOwner(existing *standby) {
 		return // The detector has seen a change that HandleChange is about to see.
 	}
 	owner, found := state.Node(record.Owner.Name)
-	isHealthy := found && owner.Member == record.Owner && owner.Status == controlstate.NodeUp &&
-		s.detector.Health(owner.Member.Name) == detector.Alive
-	existing.setTakeoverLikely(!isHealthy)
+	isUp, health := found && owner.Member == record.Owner && owner.Status == controlstate.NodeUp, s.detector.Health(record.Owner.Name)
+	// The prefetch may itself overload a link, which must not end it.
+	existing.setTakeoverLikely(!isUp || existing.isTakeoverLikely && health != detector.Alive || s.logs.ExpectsTakeover(record.ID, health))
 }
 
 func (s *Set) handleTick() {
