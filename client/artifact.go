@@ -8,8 +8,8 @@ import (
 )
 
 // PackArtifact returns the reproducible tar.gz archive of a directory's content, or of one file. It fails with
-// TOO_LARGE above 64 MiB compressed or 256 MiB unpacked.
-// It refuses files with cluster credentials.
+// TOO_LARGE above 64 MiB compressed or 256 MiB unpacked. It refuses files with cluster credentials.
+// OpenArtifact and Client.UploadChunks allow 4 GiB, and send only what has changed.
 func PackArtifact(path string) ([]byte, error) {
 	content, err := archive.Pack(path)
 	if err != nil {

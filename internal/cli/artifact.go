@@ -3,49 +3,26 @@ package cli
 import (
 	"context"
 	"fmt"
-	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/dustin/go-humanize"
+	"golang.org/x/sync/errgroup"
 
 	"furrow.example/furrow/client"
+	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/spec"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
-// minUploadBytesPerSecond determines by how much artifacts extend --timeout.
-const minUploadBytesPerSecond = 128 << 10
-
-// packedArtifact is one archive with the stages that run it.
-type packedArtifact struct {
-	path    string
-	content []byte
-	stages  []*furrowv1.StageSpec
-}
-
-// packArtifacts packs each distinct artifact of the pipeline file at filePath.
-func packArtifacts(file *spec.File, filePath string) (artifacts []*packedArtifact, err error) {
-	byPath := map[string]*packedArtifact{}
-	for _, stage := range file.Pipeline.GetStages() {
-		path, found := file.ArtifactPaths[stage.GetName()]
-		if !found {
-			continue
-		}
-		if !filepath.IsAbs(path) {
-			path = filepath.Join(filepath.Dir(filePath), path)
-		}
-		if byPath[path] == nil {
-			content, err := client.PackArtifact(path)
-			if err != nil {
-				return nil, fmt.Errorf("%s: artifact %s of stage %s: %w", filePath, path, stage.GetName(), err)
-			}
-			byPath[path] = &packedArtifact{path: path, content: content}
-			artifacts = append(artifacts, byPath[path])
-		}
-		byPath[path].stages = append(byPath[path].stages, stage)
-	}
-	return artifacts, nil
-}
+const (
+	// minUploadBytesPerSecond determines by how much artifacts extend --timeout, in which a node may have to fetch them.
+	minUploadBytesPerSecond = 128 << 10
+	maxConcurrentUploads    = 4
+	// refreshInterval keeps the cluster from deleting an artifact while the others are still being uploaded.
+	refreshInterval = 3 * time.Minute
+)
 
 // withDefinition is withClient for a command that names a pipeline file. It uploads the file's artifacts first.
 func (c *connector) withDefinition(run func(context.Context, *invocation, *furrowv1.PipelineSpec) error) runFunction {
@@ -60,28 +37,151 @@ func (c *connector) withDefinition(run func(context.Context, *invocation, *furro
 		if err != nil {
 			return err
 		}
-		artifacts, err := packArtifacts(file, in.arguments[0])
+		sizeBytes, err := uploadArtifacts(ctx, in, file)
 		if err != nil {
 			return err
 		}
-		timeout := in.timeout
-		for _, artifact := range artifacts {
-			timeout += time.Duration(len(artifact.content)/minUploadBytesPerSecond) * time.Second
-		}
-		ctx, cancel := context.WithTimeout(ctx, timeout)
+		ctx, cancel := context.WithTimeout(ctx, extendTimeout(in.timeout, sizeBytes))
 		defer cancel()
-		for _, artifact := range artifacts {
-			if isTerminal(getRawWriter(in.ErrOrStderr())) {
-				in.PrintErrf("Uploading %s (%s).\n", artifact.path, humanize.IBytes(uint64(len(artifact.content))))
-			}
-			hash, err := in.client.UploadArtifact(ctx, artifact.content)
-			if err != nil {
-				return fmt.Errorf("upload artifact %s: %w", artifact.path, err)
-			}
-			for _, stage := range artifact.stages {
-				stage.Artifact = hash
-			}
-		}
 		return run(ctx, in, file.Pipeline)
 	})
+}
+
+func extendTimeout(timeout time.Duration, sizeBytes int64) time.Duration {
+	return timeout + time.Duration(sizeBytes/minUploadBytesPerSecond)*time.Second
+}
+
+// artifactUpload is the upload of one path.
+type artifactUpload struct {
+	*artifactPath
+	in      *invocation
+	chunks  *client.Artifact
+	options client.UploadOptions
+	// missingBytes is client.UploadProgress.MissingBytes.
+	missingBytes atomic.Int64
+}
+
+// uploadArtifacts sets the hashes of file.LocalArtifacts, and returns their total size.
+func uploadArtifacts(ctx context.Context, in *invocation, file *spec.File) (sizeBytes int64, err error) {
+	uploads, err := prepareUploads(ctx, in, file)
+	if err != nil || len(uploads) == 0 {
+		return 0, err
+	}
+	for _, upload := range uploads {
+		sizeBytes += upload.chunks.SizeBytes()
+	}
+	defer in.showByteProgress("Uploading artifacts", sizeBytes, func() (storedBytes int64) {
+		for _, upload := range uploads {
+			storedBytes += upload.chunks.SizeBytes() - upload.missingBytes.Load()
+		}
+		return storedBytes
+	})()
+
+	var refreshes sync.WaitGroup
+	defer refreshes.Wait()
+	group, ctx := errgroup.WithContext(ctx) // Wait ends ctx.
+	group.SetLimit(maxConcurrentUploads)
+	for _, upload := range uploads {
+		group.Go(func() error {
+			hash, err := upload.send(ctx)
+			if err != nil {
+				return upload.explainError(in.arguments[0], err)
+			}
+			for _, use := range upload.uses {
+				use.SetHash(hash)
+			}
+			refreshes.Go(func() { upload.refresh(ctx) })
+			return nil
+		})
+	}
+	return sizeBytes, group.Wait()
+}
+
+// prepareUploads reads all artifacts, so that no error in one follows the upload of another.
+func prepareUploads(ctx context.Context, in *invocation, file *spec.File) (uploads []*artifactUpload, err error) {
+	paths, err := listArtifacts(file.LocalArtifacts, in.arguments[0])
+	if err != nil {
+		return nil, err
+	}
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentUploads)
+	for _, path := range paths {
+		upload := &artifactUpload{artifactPath: path, in: in, options: client.UploadOptions{Pipeline: file.Pipeline.GetName()}}
+		// An update that skips the start check must not wait for any node.
+		if flag := in.Flags().Lookup("skip-start-check"); flag != nil && flag.Value.String() == "false" {
+			for _, use := range path.uses {
+				upload.options.Uses = append(upload.options.Uses, &furrowv1.ArtifactUse{Stage: use.Stage.GetName(), Arch: use.Entry.GetArch()})
+			}
+		}
+		uploads = append(uploads, upload)
+	}
+	result := make(chan error, 1)
+	go func() {
+		for _, upload := range uploads {
+			group.Go(upload.readChunks)
+		}
+		result <- group.Wait()
+	}()
+	defer in.showBar("Reading artifacts", -1, func() int64 { return 0 })()
+	select {
+	case err := <-result:
+		return uploads, err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+func (u *artifactUpload) readChunks() (err error) {
+	if u.chunks, err = client.OpenArtifact(u.path); err != nil {
+		return u.explainError(u.in.arguments[0], err)
+	}
+	u.missingBytes.Store(u.chunks.SizeBytes())
+	return nil
+}
+
+// send applies --timeout to the time without progress.
+func (u *artifactUpload) send(ctx context.Context) (hash string, err error) {
+	uploadCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	idleTimer, options, isStored := time.AfterFunc(u.in.timeout, cancel), u.options, false
+	defer idleTimer.Stop()
+	options.OnProgress = func(progress client.UploadProgress) {
+		idleTimer.Reset(u.in.timeout)
+		isStored = progress.IsStored
+		u.missingBytes.Store(progress.MissingBytes)
+	}
+	err = u.in.client.UploadChunks(uploadCtx, u.chunks, options)
+	isInList := slices.ContainsFunc(u.uses, func(use spec.LocalArtifact) bool { return use.Entry != nil })
+	switch hasTimedOut := err != nil && uploadCtx.Err() != nil && ctx.Err() == nil; {
+	case errcode.Of(err) == errcode.Conflict && !isInList:
+		return u.sendCompressed(ctx)
+	case hasTimedOut && !isStored:
+		return "", errcode.New(errcode.Unavailable, "the upload made no progress within --timeout %v; repeat the command to resume it: %v", u.in.timeout, err)
+	case err != nil && !hasTimedOut:
+		return "", err
+	}
+	return u.chunks.Hash(), nil
+}
+
+// sendCompressed is for a cluster below protocol version 4.
+func (u *artifactUpload) sendCompressed(ctx context.Context) (hash string, err error) {
+	content, err := client.PackArtifact(u.path)
+	if err != nil {
+		return "", fmt.Errorf("%w; that applies until all nodes have protocol version 4", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, extendTimeout(u.in.timeout, int64(len(content))))
+	defer cancel()
+	return u.in.client.UploadArtifact(ctx, content)
+}
+
+// refresh repeats a finished upload, which sends no chunk, until ctx ends.
+func (u *artifactUpload) refresh(ctx context.Context) {
+	for {
+		select {
+		case <-time.After(refreshInterval):
+			_ = u.in.client.UploadChunks(ctx, u.chunks, u.options) // The submission reports a missing artifact.
+		case <-ctx.Done():
+			return
+		}
+	}
 }

@@ -98,7 +98,12 @@ func validatePipeline(command *cobra.Command, path string, handlers task.Registr
 	if err != nil {
 		return err
 	}
-	if _, err := packArtifacts(file, path); err != nil {
+	listed := slices.DeleteFunc(slices.Clone(file.LocalArtifacts), func(use spec.LocalArtifact) bool { return use.Entry == nil })
+	if err := checkArtifacts(listed, path); err != nil {
+		return err
+	}
+	single := slices.DeleteFunc(file.LocalArtifacts, func(use spec.LocalArtifact) bool { return use.Entry != nil })
+	if err := checkArtifacts(single, path); err != nil {
 		// The artifact may be the output of a later build step.
 		command.PrintErrln("furrow: warning:", err)
 	}

@@ -67,6 +67,7 @@ func New(env platform.Env, config Config) *Node {
 	n.Runner = runner.New(relayedEnv, n.Control, n.Detector, n.Logs, config.Launcher)
 	n.Gateway = gateway.New(relayedEnv, n.Control, n.Detector, n.Logs)
 	n.Health = health.NewMonitor(env, n.Control, n.Detector, n.Runner)
+	n.Health.DescribeDownloads = n.Artifacts.DescribeDownloads
 	n.Query = query.New(relayedEnv, n.Runner, n.Health)
 	n.Query.FindManifest, n.Query.SuspendPublishing = n.Logs.FindWitnessedManifest, n.Runner.SuspendPublishing
 	n.Query.CheckStart = n.Runner.CheckStart

@@ -31,6 +31,7 @@ const (
 	ServiceDiskMark
 	ServiceRelay
 	ServiceDegradation
+	ServiceChunk
 )
 
 // ServiceNames has the name of each service in metrics and reports.
@@ -47,6 +48,7 @@ var ServiceNames = map[Service]string{
 	ServiceDiskMark:    "disk_mark",
 	ServiceRelay:       "relay",
 	ServiceDegradation: "degradation",
+	ServiceChunk:       "chunk",
 }
 
 // Class is the priority of a message. Lower values are sent first.

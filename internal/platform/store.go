@@ -27,10 +27,12 @@ const (
 	SpaceDiskProbe
 	// SpaceSpool holds the only copy of messages that await their upload.
 	SpaceSpool
+	// SpaceChunk holds content-addressed chunks, from protocol version 4.
+	SpaceChunk
 )
 
 // RepairableSpaces lists the spaces whose owners can fetch a damaged record again, or report its loss.
-var RepairableSpaces = []Space{SpaceEntries, SpaceCache, SpaceArtifact, SpaceSpool}
+var RepairableSpaces = []Space{SpaceEntries, SpaceCache, SpaceArtifact, SpaceSpool, SpaceChunk}
 
 // SalvagedSpaces lists the spaces whose intact records outlive a corrupt disk.
 var SalvagedSpaces = []Space{SpaceEntries, SpaceSpool}

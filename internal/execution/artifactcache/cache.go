@@ -1,18 +1,17 @@
-// Package artifactcache keeps artifacts unpacked while task instances use them. The archive in the node's store is the
+// Package artifactcache keeps artifacts unpacked while task instances use them. The artifact in the node's store is the
 // only durable copy, so nothing here is fsynced, and nothing survives a restart.
 package artifactcache
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"os"
 	"sync"
 	"time"
 
-	"furrow.example/furrow/internal/model/archive"
+	"furrow.example/furrow/internal/model/chunktree"
 )
 
 // removalDelay lets a restarting instance reuse its directory.
@@ -24,8 +23,9 @@ var errIncomplete = errors.New("a file of the unpacked artifact is missing")
 type Config struct {
 	// Directory belongs to the cache alone.
 	Directory string
-	// OpenArchive waits until the node has the archive.
+	// OpenArchive waits until the node has a compressed archive, and OpenTree until it has a chunk tree.
 	OpenArchive func(ctx context.Context, hash string) (io.Reader, error)
+	OpenTree    func(ctx context.Context, root chunktree.Hash) (*chunktree.Reader, error)
 	// ReserveBytes charges unpacked files to the node's disk limit.
 	ReserveBytes func(byteCount int64) (release func(), err error)
 	Logger       *slog.Logger
@@ -38,15 +38,21 @@ type Cache struct {
 	entries map[string]*entry
 }
 
+// entry is the directory of one artifact, or a working directory that combines several.
 type entry struct {
+	key string
 	// userCount is guarded by Cache.mutex.
 	userCount int
 	// mutex is held while the artifact is unpacked, and guards the fields below.
 	mutex sync.Mutex
 	// directory is "" until the artifact is unpacked.
-	directory    string
-	releaseBytes func()
-	files        FileList
+	directory string
+	// release returns the disk space of the directory, or the entries that it combines.
+	release func()
+	files   FileList
+	// isFile means that the artifact stands for the only file in directory. No file was written after unpackTime.
+	isFile     bool
+	unpackTime time.Time
 }
 
 // New returns an empty Cache.
@@ -60,106 +66,102 @@ func New(config Config) (*Cache, error) {
 // PrepareDirectory returns a directory with the content of the artifact, which the cache keeps at least until ctx ends.
 // If any of its files has been deleted, it returns a new one.
 func (c *Cache) PrepareDirectory(ctx context.Context, hash string) (string, error) {
+	return c.useEntry(ctx, hash, func(target *entry) error { return c.unpackEntry(ctx, target) })
+}
+
+func (c *Cache) useEntry(ctx context.Context, key string, fill func(*entry) error) (string, error) {
+	current, directory, err := c.acquirePreparedEntry(key, fill)
+	context.AfterFunc(ctx, func() { time.AfterFunc(removalDelay, func() { c.releaseEntry(current) }) })
+	return directory, err
+}
+
+// acquirePreparedEntry calls fill unless the entry has a complete directory. The caller releases the entry, also after an error.
+func (c *Cache) acquirePreparedEntry(key string, fill func(*entry) error) (*entry, string, error) {
 	for {
-		current := c.acquireEntry(hash)
-		directory, err := c.prepareEntry(ctx, hash, current)
-		if errors.Is(err, errIncomplete) {
-			c.releaseEntry(hash, current)
-			continue
+		current := c.acquireEntry(key)
+		directory, err := c.prepareEntry(current, fill)
+		if !errors.Is(err, errIncomplete) {
+			return current, directory, err
 		}
-		context.AfterFunc(ctx, func() { time.AfterFunc(removalDelay, func() { c.releaseEntry(hash, current) }) })
-		return directory, err
+		c.releaseEntry(current)
 	}
 }
 
 // prepareEntry leaves an incomplete directory to the instances that run in it.
-func (c *Cache) prepareEntry(ctx context.Context, hash string, target *entry) (string, error) {
+func (c *Cache) prepareEntry(target *entry, fill func(*entry) error) (string, error) {
 	target.mutex.Lock()
 	defer target.mutex.Unlock()
 	if target.directory == "" {
-		if err := c.unpackEntry(ctx, hash, target); err != nil {
-			return "", fmt.Errorf("unpack artifact %.12s: %w", hash, errors.Join(err, target.removeDirectory()))
+		err := fill(target)
+		if err == nil {
+			target.files, err = ListFiles(target.directory)
 		}
+		if err != nil {
+			return "", errors.Join(err, target.removeDirectory())
+		}
+		target.unpackTime = time.Now()
 	} else if err := target.files.CheckExistence(); err != nil {
-		c.config.Logger.Warn("artifact is unpacked again", "hash", hash, "error", err)
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.forgetEntry(hash, target)
+		c.replaceEntry(target, err)
 		return "", errIncomplete
 	}
 	return target.directory, nil
 }
 
-// forgetEntry requires c.mutex.
-func (c *Cache) forgetEntry(hash string, forgotten *entry) {
-	if c.entries[hash] == forgotten {
-		delete(c.entries, hash)
-	}
-}
-
-func (c *Cache) acquireEntry(hash string) *entry {
+// replaceEntry makes the next user of the key prepare a new directory.
+func (c *Cache) replaceEntry(replaced *entry, cause error) {
+	c.config.Logger.Warn("artifact is unpacked again", "directory", replaced.directory, "error", cause)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.entries[hash] == nil {
-		c.entries[hash] = &entry{}
-	}
-	c.entries[hash].userCount++
-	return c.entries[hash]
+	c.forgetEntry(replaced)
 }
 
-func (c *Cache) releaseEntry(hash string, current *entry) {
+// forgetEntry requires c.mutex.
+func (c *Cache) forgetEntry(forgotten *entry) {
+	if c.entries[forgotten.key] == forgotten {
+		delete(c.entries, forgotten.key)
+	}
+}
+
+func (c *Cache) acquireEntry(key string) *entry {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.entries[key] == nil {
+		c.entries[key] = &entry{key: key}
+	}
+	c.entries[key].userCount++
+	return c.entries[key]
+}
+
+func (c *Cache) releaseEntry(current *entry) {
 	c.mutex.Lock()
 	current.userCount--
 	isUnused := current.userCount == 0
 	if isUnused {
-		c.forgetEntry(hash, current)
+		c.forgetEntry(current)
 	}
 	c.mutex.Unlock()
 	if isUnused {
+		directory := current.directory
 		if err := current.removeDirectory(); err != nil {
-			c.config.Logger.Warn("cannot remove unpacked artifact", "hash", hash, "error", err)
+			c.config.Logger.Warn("cannot remove unpacked artifact", "directory", directory, "error", err)
 		}
 	}
 }
 
-// unpackEntry reads the archive twice, so that it writes nothing before the hash and the size are known.
-func (c *Cache) unpackEntry(ctx context.Context, hash string, target *entry) error {
-	source, err := c.config.OpenArchive(ctx, hash)
-	if err != nil {
-		return err
-	}
-	summary, err := archive.Validate(source)
-	if err != nil {
-		return err
-	}
-	if summary.Hash != hash {
-		return fmt.Errorf("stored archive has the SHA-256 %s", summary.Hash)
-	}
-	if target.releaseBytes, err = c.config.ReserveBytes(summary.UnpackedBytes); err != nil {
-		return err
-	}
+// createDirectory gives target a unique name, which cannot collide with a directory whose removal is in progress.
+func (c *Cache) createDirectory(target *entry, prefix string) (err error) {
 	if err := os.MkdirAll(c.config.Directory, 0o700); err != nil {
 		return err
 	}
-	// A unique name cannot collide with a directory whose removal is in progress.
-	if target.directory, err = os.MkdirTemp(c.config.Directory, hash[:12]+"-"); err != nil {
-		return err
-	}
-	if source, err = c.config.OpenArchive(ctx, hash); err != nil {
-		return err
-	}
-	if err := archive.Unpack(source, target.directory); err != nil {
-		return err
-	}
-	target.files, err = ListFiles(target.directory)
+	target.directory, err = os.MkdirTemp(c.config.Directory, prefix+"-")
 	return err
 }
 
 func (e *entry) removeDirectory() error {
 	err := RemoveTaskFiles(e.directory)
-	if e.releaseBytes != nil { // Only files that a task has created can remain, and those were never reserved.
-		e.releaseBytes()
+	if e.release != nil { // Only files that a task has created can remain, and those were never reserved.
+		e.release()
 	}
-	e.directory, e.releaseBytes = "", nil
+	e.directory, e.release = "", nil
 	return err
 }

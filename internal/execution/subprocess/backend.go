@@ -10,10 +10,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/spec"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 	"furrow.example/furrow/task"
 )
@@ -25,8 +27,8 @@ const PythonDirectoryName = "python"
 type Config struct {
 	// Directory receives the Python package, and the working directory of stages without an artifact.
 	Directory string
-	// PrepareArtifact returns the directory that holds an unpacked artifact. ctx ends when the instance ends.
-	PrepareArtifact func(ctx context.Context, artifactHash string) (directory string, err error)
+	// PrepareArtifacts returns the directory that holds the unpacked artifacts. ctx ends when the instance ends.
+	PrepareArtifacts func(ctx context.Context, artifacts []*furrowv1.ArtifactSpec) (directory string, err error)
 	// OpenOutput, if not nil, returns the destination of a stream of one process: "stdout" or "stderr".
 	OpenOutput func(id ident.TaskID, stream string) io.WriteCloser
 	// StartCommand, if not nil, replaces exec.Cmd.Start for task processes.
@@ -128,14 +130,17 @@ func (b *backend) launchProcess() error {
 }
 
 func (b *backend) prepareDirectory() (string, error) {
+	artifacts := spec.SelectArtifacts(b.stage, runtime.GOARCH)
 	switch {
-	case b.stage.Artifact == "":
+	case !spec.SupportsArchitecture(b.stage, runtime.GOARCH):
+		return "", fmt.Errorf("the stage has no artifact for the architecture %s of this node", runtime.GOARCH)
+	case len(artifacts) == 0:
 		directory := filepath.Join(b.config.Directory, "work")
 		return directory, os.MkdirAll(directory, 0o700)
-	case b.config.PrepareArtifact == nil:
-		return "", fmt.Errorf("this node cannot fetch artifact %s", b.stage.Artifact)
+	case b.config.PrepareArtifacts == nil:
+		return "", fmt.Errorf("this node cannot fetch artifact %s", artifacts[0].GetHash())
 	}
-	return b.config.PrepareArtifact(b.ctx, b.stage.Artifact)
+	return b.config.PrepareArtifacts(b.ctx, artifacts)
 }
 
 // ComputeChecksum asks only a task that has named its runtime. The caller is Process, which samples the memory.

@@ -67,7 +67,9 @@ func newBackend(config Config, stage *furrowv1.StageSpec) *backend {
 }
 
 func createBackend(t testing.TB, command ...string) *backend {
-	config := Config{Directory: t.TempDir(), PrepareArtifact: func(_ context.Context, hash string) (string, error) { return hash, nil }}
+	config := Config{Directory: t.TempDir(), PrepareArtifacts: func(_ context.Context, artifacts []*furrowv1.ArtifactSpec) (string, error) {
+		return artifacts[0].GetHash(), nil
+	}}
 	b := newBackend(config, &furrowv1.StageSpec{
 		Command: command, Artifact: "testdata", MemoryBytes: 150 << 20, Config: map[string]string{"crop": "maize"},
 	})

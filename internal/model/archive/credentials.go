@@ -24,16 +24,19 @@ var tokenPattern = regexp.MustCompile(`furrow1\.[\w~+-]+\.[A-Z2-7]+\.[\w-]{64}`)
 // CheckNoCredentials refuses a valid archive that holds secrets which `furrow init`, `node enroll`, `token create` or `dev` wrote,
 // under any name. They default to the working directory, so `artifact: .` would copy them to the nodes.
 func CheckNoCredentials(archive []byte) error {
-	_, err := visitEntries(bytes.NewReader(archive), func(header *tar.Header, reader io.Reader) error {
-		if header.Size > maxCredentialFileBytes {
-			return nil
-		}
-		content, err := io.ReadAll(reader)
-		if err == nil && holdsCredentials(content) {
-			return errcode.New(errcode.InvalidArgument, "%s holds cluster credentials; give the code a directory of its own", header.Name)
-		}
-		return err
-	})
+	_, err := visitEntries(bytes.NewReader(archive), checkEntryCredentials)
+	return err
+}
+
+func checkEntryCredentials(header *tar.Header, reader io.Reader) error {
+	if header.Size > maxCredentialFileBytes {
+		return nil
+	}
+	content := make([]byte, header.Size)
+	_, err := io.ReadFull(reader, content)
+	if err == nil && holdsCredentials(content) {
+		return errcode.New(errcode.InvalidArgument, "%s holds cluster credentials; give the code a directory of its own", header.Name)
+	}
 	return err
 }
 

@@ -27,7 +27,7 @@ func CheckSize(byteCount int) error {
 // Pack returns the archive of a directory's content, or of one file. It depends only on names, content, link targets
 // and executable bits, so unchanged code keeps its hash.
 func Pack(path string) ([]byte, error) {
-	directory, headers, err := listEntries(path)
+	directory, headers, err := listEntries(path, newEntryChecker(compressedRules))
 	if err != nil {
 		return nil, err
 	}
@@ -50,8 +50,7 @@ func Pack(path string) ([]byte, error) {
 
 // listEntries returns the checked entries in lexical order, and the directory to which their names are relative. It
 // reads no content, so that an oversized artifact is refused quickly.
-func listEntries(path string) (directory string, headers []*tar.Header, err error) {
-	checker := newEntryChecker()
+func listEntries(path string, checker *entryChecker) (directory string, headers []*tar.Header, err error) {
 	addEntry := func(name string, info fs.FileInfo) (err error) {
 		header := &tar.Header{Name: name, Mode: int64(normalizeMode(info.Mode()))}
 		switch info.Mode().Type() {

@@ -1,4 +1,5 @@
-// Package archive packs and unpacks artifacts: gzip-compressed tar files, named by the SHA-256 of their bytes.
+// Package archive packs and unpacks artifacts. An artifact is a tar archive in one of two forms: a chunk tree (tree.go), or one
+// gzip-compressed file that is named by the SHA-256 of its bytes.
 package archive
 
 import (
@@ -7,23 +8,19 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"path"
-	"path/filepath"
 
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/chunktree"
 )
 
 const (
-	// MaxBytes bounds an archive.
+	// MaxBytes bounds a compressed archive.
 	MaxBytes = 64 << 20
-	// MaxUnpackedBytes bounds the disk space of an archive's entries, and thereby their count.
+	// MaxUnpackedBytes bounds the disk space of its entries, and thereby their count.
 	MaxUnpackedBytes = 256 << 20
-
-	blockBytes   = 4 << 10
-	maxPathBytes = 1024
 )
 
 // Summary describes a valid archive.
@@ -45,12 +42,23 @@ func Validate(source io.Reader) (Summary, error) {
 
 // Unpack extracts the archive in source into an existing, empty directory. It never writes outside directory.
 func Unpack(source io.Reader, directory string) error {
+	return extractEntries(directory, func(extract entryVisitor) error {
+		_, err := visitEntries(source, extract)
+		return err
+	})
+}
+
+type entryVisitor func(header *tar.Header, content io.Reader) error
+
+// extractEntries creates in directory each entry that visitAll passes to its argument.
+func extractEntries(directory string, visitAll func(entryVisitor) error) error {
 	root, err := os.OpenRoot(directory)
 	if err != nil {
 		return err
 	}
 	defer root.Close()
-	_, err = visitEntries(source, func(header *tar.Header, content io.Reader) error {
+	buffer := make([]byte, chunktree.MaxChunkBytes)
+	return visitAll(func(header *tar.Header, content io.Reader) error {
 		switch header.Typeflag {
 		case tar.TypeDir:
 			return root.Mkdir(header.Name, 0o755)
@@ -61,10 +69,9 @@ func Unpack(source io.Reader, directory string) error {
 		if err != nil {
 			return err
 		}
-		_, err = io.Copy(file, content)
+		_, err = io.CopyBuffer(struct{ io.Writer }{file}, content, buffer) // File.ReadFrom would allocate a buffer for each entry.
 		return errors.Join(err, file.Close())
 	})
-	return err
 }
 
 // normalizeMode keeps only whether the owner may execute the file.
@@ -75,8 +82,8 @@ func normalizeMode(mode os.FileMode) os.FileMode {
 	return 0o644
 }
 
-// visitEntries calls visit for each entry below the root, after it has passed an entryChecker.
-func visitEntries(source io.Reader, visit func(*tar.Header, io.Reader) error) (Summary, error) {
+// visitEntries is visitTar for a compressed archive.
+func visitEntries(source io.Reader, visit entryVisitor) (Summary, error) {
 	digest := sha256.New()
 	decompressor, err := gzip.NewReader(io.TeeReader(source, digest))
 	if err != nil {
@@ -84,23 +91,9 @@ func visitEntries(source io.Reader, visit func(*tar.Header, io.Reader) error) (S
 	}
 	// This limit covers what belongs to no entry: extended headers and trailing data.
 	decompressed := &io.LimitedReader{R: decompressor, N: 2 * MaxUnpackedBytes}
-	reader, checker := tar.NewReader(decompressed), newEntryChecker()
-	for {
-		header, err := reader.Next()
-		if errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			return Summary{}, err
-		}
-		if header.Typeflag == tar.TypeXGlobalHeader || header.Typeflag == tar.TypeDir && path.Clean(header.Name) == "." {
-			continue
-		}
-		if err := checker.admitEntry(header); err != nil {
-			return Summary{}, err
-		}
-		if err := visit(header, reader); err != nil {
-			return Summary{}, err
-		}
+	checker := newEntryChecker(compressedRules)
+	if err := visitTar(decompressed, checker, visit); err != nil {
+		return Summary{}, err
 	}
 	if _, err := io.Copy(io.Discard, decompressed); err != nil {
 		return Summary{}, err
@@ -111,49 +104,23 @@ func visitEntries(source io.Reader, visit func(*tar.Header, io.Reader) error) (S
 	return Summary{Hash: hex.EncodeToString(digest.Sum(nil)), UnpackedBytes: checker.unpackedBytes}, nil
 }
 
-// entryChecker applies the rules for the entries of one archive.
-type entryChecker struct {
-	entryTypes    map[string]byte
-	unpackedBytes int64
-}
-
-func newEntryChecker() *entryChecker {
-	return &entryChecker{entryTypes: map[string]byte{".": tar.TypeDir}, unpackedBytes: blockBytes}
-}
-
-// admitEntry cleans the paths in header, and checks the entry against the previous ones.
-//
-// No entry lies below a symbolic link, and a clean link target has ".." only at its start. A link that is lexically
-// inside the root therefore also resolves inside it, through any chain of links.
-func (c *entryChecker) admitEntry(header *tar.Header) error {
-	header.Name = path.Clean(header.Name)
-	parent, isLink := path.Dir(header.Name), header.Typeflag == tar.TypeSymlink
-	if isLink {
-		header.Linkname = path.Clean(header.Linkname)
+// visitTar calls visit for each entry below the root, after it has passed checker.
+func visitTar(source io.Reader, checker *entryChecker, visit entryVisitor) error {
+	for reader := tar.NewReader(source); ; {
+		header, err := reader.Next()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if header.Typeflag == tar.TypeXGlobalHeader || header.Typeflag == tar.TypeDir && path.Clean(header.Name) == "." {
+			continue
+		}
+		if err := checker.admitEntry(header); err != nil {
+			return err
+		}
+		if err := visit(header, reader); err != nil {
+			return err
+		}
 	}
-	var violation string
-	switch {
-	case !filepath.IsLocal(header.Name):
-		violation = "is outside the artifact"
-	case max(len(header.Name), len(header.Linkname)) > maxPathBytes:
-		violation = fmt.Sprintf("has a path of more than %d bytes", maxPathBytes)
-	case header.Typeflag != tar.TypeReg && header.Typeflag != tar.TypeDir && !isLink:
-		violation = "is not a regular file, directory or symbolic link"
-	case c.entryTypes[header.Name] != 0:
-		violation = "is a duplicate"
-	case c.entryTypes[parent] != tar.TypeDir:
-		violation = "does not follow a directory entry for its parent"
-	case isLink && (path.IsAbs(header.Linkname) || !filepath.IsLocal(path.Join(parent, header.Linkname))):
-		violation = fmt.Sprintf("is a symbolic link to %q, which is outside the artifact", header.Linkname)
-	}
-	if violation != "" {
-		return errcode.New(errcode.InvalidArgument, "artifact entry %.200q %s", header.Name, violation)
-	}
-	c.entryTypes[header.Name] = header.Typeflag
-	c.unpackedBytes += (min(max(header.Size, 0), MaxUnpackedBytes)/blockBytes + 1) * blockBytes
-	if c.unpackedBytes > MaxUnpackedBytes {
-		return errcode.New(errcode.TooLarge, "artifact exceeds the limit of %d MiB unpacked at entry %.200q (%d bytes)",
-			MaxUnpackedBytes>>20, header.Name, header.Size)
-	}
-	return nil
 }

@@ -16,10 +16,9 @@ import (
 
 // File is a parsed pipeline file.
 type File struct {
-	// Pipeline is normalized. The stages in ArtifactPaths name no artifact until the caller has uploaded it.
-	Pipeline *furrowv1.PipelineSpec
-	// ArtifactPaths maps stage names to the artifact paths as written, which are relative to the file.
-	ArtifactPaths map[string]string
+	// Pipeline is normalized. It lacks the hashes of LocalArtifacts.
+	Pipeline       *furrowv1.PipelineSpec
+	LocalArtifacts []LocalArtifact
 }
 
 // Parse reads a pipeline file. Its errors are INVALID_SPEC or TOO_LARGE, and name the line and the cause.
@@ -34,7 +33,7 @@ func Parse(source []byte) (*File, error) {
 
 	reader := &nodeReader{}
 	top := reader.readFields(root, "the pipeline", "name", "stages")
-	file := &File{Pipeline: &furrowv1.PipelineSpec{Name: top.getText("name")}, ArtifactPaths: map[string]string{}}
+	file := &File{Pipeline: &furrowv1.PipelineSpec{Name: top.getText("name")}}
 	var stages []fields
 	stageNodes := top.getList("stages")
 	if found := checkStageCount(len(stageNodes)); found != nil {
@@ -56,11 +55,14 @@ func Parse(source []byte) (*File, error) {
 		}
 		return nil, errcode.New(found.code, "line %d: %s", location.getLine(found.key), found.cause)
 	}
+	for _, artifact := range file.LocalArtifacts {
+		artifact.SetHash("")
+	}
 	return file, nil
 }
 
 var stageKeys = []string{
-	"name", "inputs", "handler", "command", "artifact", "parallelism", "constraints", "resources", "standby", "config",
+	"name", "inputs", "handler", "command", "artifact", "artifacts", "parallelism", "constraints", "resources", "standby", "config",
 	"checkpoint", "max_attempts", "retry_delay", "on_failure", "timeout", "replays_revision",
 }
 
@@ -85,16 +87,7 @@ func (f *File) addStage(stage fields) {
 		ReplaysRevision:     uint64(parseField(stage, "replays_revision", "a revision of the pipeline", parseCount)),
 	}
 	f.Pipeline.Stages = append(f.Pipeline.Stages, parsed)
-	if path := stage.getText("artifact"); path != "" {
-		if hash, isUploaded := strings.CutPrefix(path, "sha256:"); isUploaded && hash != "" {
-			parsed.Artifact = hash
-		} else {
-			f.ArtifactPaths[parsed.Name] = path
-		}
-		if len(parsed.Command) == 0 {
-			stage.reader.fail(stage.getLine("artifact"), "artifact requires command")
-		}
-	}
+	f.addArtifacts(stage, parsed)
 }
 
 // parseField converts the value of key. A missing key gives the zero value.

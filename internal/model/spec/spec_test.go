@@ -45,7 +45,9 @@ func TestParseReadsEveryValueAsWritten(t *testing.T) {
 		Standby: true, DeadLetter: true, MaxAttempts: 3, TimeoutMs: 2000,
 	}
 	require.True(t, proto.Equal(expected, file.Pipeline.Stages[1]), file.Pipeline.Stages[1])
-	require.Equal(t, map[string]string{"detect": "./detector"}, file.ArtifactPaths)
+	require.Len(t, file.LocalArtifacts, 1)
+	require.Equal(t, "./detector", file.LocalArtifacts[0].Path)
+	require.Equal(t, "detect", file.LocalArtifacts[0].Stage.GetName())
 	require.Equal(t, []int{0}, spec.ListSources(file.Pipeline))
 	require.Equal(t, []int{1}, spec.ListReaders(file.Pipeline, 0))
 	require.Equal(t, []int{2}, spec.ListFinals(file.Pipeline))

@@ -94,7 +94,7 @@ func HasSameGraph(first, second *furrowv1.PipelineSpec) bool {
 // HasSameCode reports whether two specs of a stage compute the same state from the same steps.
 func HasSameCode(first, second *furrowv1.StageSpec) bool {
 	return first.GetHandler() == second.GetHandler() && slices.Equal(first.GetCommand(), second.GetCommand()) &&
-		first.GetArtifact() == second.GetArtifact() && maps.Equal(first.GetConfig(), second.GetConfig())
+		hasSameArtifacts(first, second) && maps.Equal(first.GetConfig(), second.GetConfig())
 }
 
 // CheckReplayedRevisions returns INVALID_SPEC if a stage would replay the steps of code that has yet to run.

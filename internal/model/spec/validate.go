@@ -29,11 +29,8 @@ const (
 	maxMemoryBytes            = 1 << 50
 )
 
-var (
-	// namePattern leaves out the length limit, because a counted repetition of these classes compiles to 1.5 MiB.
-	namePattern   = regexp.MustCompile(`^[\pL\pN][\pL\pN\pM_.-]*$`)
-	sha256Pattern = regexp.MustCompile(`^[0-9a-f]{64}$`)
-)
+// namePattern leaves out the length limit, because a counted repetition of these classes compiles to 1.5 MiB.
+var namePattern = regexp.MustCompile(`^[\pL\pN][\pL\pN\pM_.-]*$`)
 
 // violation is a broken rule, with the key that a pipeline file would have to change.
 type violation struct {
@@ -152,12 +149,8 @@ func checkCode(stage *furrowv1.StageSpec) *violation {
 		return newViolation("handler", "either handler or command is required")
 	case hasCommand && stage.Command[0] == "":
 		return newViolation("command", "the program name in command is empty")
-	case stage.Artifact != "" && !hasCommand:
-		return newViolation("artifact", "artifact requires command")
-	case stage.Artifact != "" && !sha256Pattern.MatchString(stage.Artifact):
-		return newViolation("artifact", "artifact %.80q is not the SHA-256 of an uploaded archive", stage.Artifact)
 	}
-	return nil
+	return checkArtifacts(stage)
 }
 
 func checkQuantities(stage *furrowv1.StageSpec) *violation {

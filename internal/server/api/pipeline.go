@@ -37,7 +37,7 @@ func (s *server) SubmitPipeline(
 	if err := s.checkFootprint(ctx, definition); err != nil {
 		return nil, err
 	}
-	if err := s.replicateArtifacts(ctx, definition); err != nil {
+	if _, err := s.prepareArtifacts(ctx, definition); err != nil {
 		return respondToMutation[furrowv1.Pipeline](nil, err)
 	}
 	restricted, err := s.restrictNewPrograms(ctx, definition, &controlstate.Pipeline{})
@@ -92,9 +92,9 @@ func decodeDefinition(definition *furrowv1.PipelineSpec, yaml string) (*furrowv1
 		if err != nil {
 			return nil, err
 		}
-		if len(file.ArtifactPaths) > 0 {
-			return nil, errcode.New(errcode.InvalidSpec,
-				"yaml names the artifact paths %q, which a node cannot read; call UploadArtifact and write sha256:HASH", file.ArtifactPaths)
+		if len(file.LocalArtifacts) > 0 {
+			return nil, errcode.New(errcode.InvalidSpec, "line %d: yaml names the artifact path %.200q, which a node cannot read; "+
+				"call UploadArtifact and write sha256:HASH", file.LocalArtifacts[0].Line, file.LocalArtifacts[0].Path)
 		}
 		definition = file.Pipeline
 	}

@@ -14,6 +14,7 @@ import (
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/placement"
+	"furrow.example/furrow/internal/node/dataplane/artifact"
 	"furrow.example/furrow/internal/node/status/query/querypb"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
@@ -24,10 +25,12 @@ const (
 	startCheckPollInterval = 50 * time.Millisecond
 	// maxStartCheckTime applies to a request without a deadline.
 	maxStartCheckTime = 10 * time.Minute
+	// maxStartCheckDownloadBytes is the largest artifact that any node may download for a check.
+	maxStartCheckDownloadBytes = 512 << 10
 )
 
 // checkNewCode returns INVALID_SPEC unless each stage of definition that has new code, or a new memory limit, starts on a node.
-func (s *server) checkNewCode(ctx context.Context, current *controlstate.Pipeline, definition *furrowv1.PipelineSpec) error {
+func (s *server) checkNewCode(ctx context.Context, current *controlstate.Pipeline, definition *furrowv1.PipelineSpec, sizes map[string]artifact.Size) error {
 	timeout := maxStartCheckTime
 	if deadline, found := ctx.Deadline(); found {
 		timeout = time.Until(deadline) * 3 / 4 // The rest is for the update, or for the refusal to reach the client.
@@ -36,7 +39,13 @@ func (s *server) checkNewCode(ctx context.Context, current *controlstate.Pipelin
 	for _, stage := range definition.GetStages() {
 		before := spec.GetStage(current.Spec, stage.GetName())
 		if before == nil || !spec.HasSameCode(before, stage) || before.GetMemoryBytes() != stage.GetMemoryBytes() {
-			group.Go(func() error { return s.checkStageStarts(ctx, current, stage, timeout) })
+			largest := &furrowv1.ArtifactSpec{}
+			for _, entry := range spec.ListArtifacts(stage) {
+				if sizes[entry.GetHash()].StoredBytes > max(sizes[largest.GetHash()].StoredBytes, maxStartCheckDownloadBytes) {
+					largest = entry
+				}
+			}
+			group.Go(func() error { return s.checkStageStarts(ctx, current, stage, largest.GetHash(), timeout) })
 		}
 	}
 	return group.Wait()
@@ -56,7 +65,10 @@ func (s *server) checkQuorum(ctx context.Context) error {
 	})
 }
 
-func (s *server) checkStageStarts(ctx context.Context, current *controlstate.Pipeline, stage *furrowv1.StageSpec, timeout time.Duration) error {
+// checkStageStarts avoids the download of largeArtifact, unless that is "".
+func (s *server) checkStageStarts(
+	ctx context.Context, current *controlstate.Pipeline, stage *furrowv1.StageSpec, largeArtifact string, timeout time.Duration,
+) error {
 	if err := s.checkQuorum(ctx); err != nil {
 		return err
 	}
@@ -64,7 +76,11 @@ func (s *server) checkStageStarts(ctx context.Context, current *controlstate.Pip
 	var failure error
 	_, err := readState(ctx, s, func(state *controlstate.State) (struct{}, error) {
 		eligible, unmetRequirement := placement.SelectMatchingNodes(placement.ListUpNodes(state), stage)
-		nodes, failure = selectCheckingNodes(state, current, stage, eligible), errors.New("no node that is up has "+unmetRequirement)
+		var holders []string
+		if largeArtifact != "" {
+			holders = s.node.Artifacts.ListHolders(largeArtifact, current.Spec.GetName())
+		}
+		nodes, failure = selectCheckingNodes(state, current, stage, eligible, holders), errors.New("no node that is up has "+unmetRequirement)
 		return struct{}{}, nil
 	})
 	if err != nil {
@@ -90,24 +106,31 @@ func (s *server) checkStageStarts(ctx context.Context, current *controlstate.Pip
 		stage.GetName(), failure)
 }
 
-// selectCheckingNodes prefers nodes that run no task of the stage, whose memory, ports and devices the old code holds.
-func selectCheckingNodes(state *controlstate.State, pipeline *controlstate.Pipeline, stage *furrowv1.StageSpec, eligible []*controlstate.Node) []string {
+// selectCheckingNodes prefers nodes that run no task of the stage, whose memory, ports and devices the old code holds. If the
+// stage has a large artifact, and so holders is not empty, it prefers even an owner to a node that would have to download that.
+func selectCheckingNodes(
+	state *controlstate.State, pipeline *controlstate.Pipeline, stage *furrowv1.StageSpec, eligible []*controlstate.Node, holders []string,
+) []string {
 	stageIndex, _ := spec.FindStage(pipeline.Spec, stage.GetName())
+	isOfStage := func(task *controlstate.Task) bool {
+		return task.ID.Pipeline() == pipeline.ID && task.ID.StageIndex() == stageIndex
+	}
 	rand.Shuffle(len(eligible), func(a, b int) { eligible[a], eligible[b] = eligible[b], eligible[a] })
-	var others, owners []string
+	var others, owners, downloaders []string
 	for _, node := range eligible {
-		isOfStage := func(task *controlstate.Task) bool {
-			return task.ID.Pipeline() == pipeline.ID && task.ID.StageIndex() == stageIndex
-		}
-		if name := node.Member.Name; slices.ContainsFunc(state.TasksOwnedBy(name), isOfStage) {
+		switch name := node.Member.Name; {
+		case slices.ContainsFunc(state.TasksOwnedBy(name), isOfStage):
 			owners = append(owners, name)
-		} else {
+		case len(holders) == 0 || slices.Contains(holders, name) || slices.ContainsFunc(state.TasksWithEitherStandby(name), isOfStage):
 			others = append(others, name)
+		default:
+			downloaders = append(downloaders, name)
 		}
 	}
-	// An owner is among them, because it may be the only node that has what the code needs.
+	// An owner is among them, because it may be the only node that has what the code needs. So is a node without the old code.
 	others = others[:min(len(others), startCheckNodeCount-min(1, len(owners)))]
-	return append(others, owners[:min(len(owners), startCheckNodeCount-len(others))]...)
+	selected := slices.Concat(others, owners[:min(1, len(owners))], downloaders, owners[min(1, len(owners)):])
+	return selected[:min(len(selected), startCheckNodeCount)]
 }
 
 // startOnNode returns why the first stage of pipeline does not start on the named node.

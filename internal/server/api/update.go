@@ -95,13 +95,14 @@ func (s *server) prepareUpdate(
 	if update.KeptStages, err = s.listKeptStages(ctx, current, definition); err != nil {
 		return err
 	}
-	if err := s.replicateArtifacts(ctx, definition); err != nil {
+	sizes, err := s.prepareArtifacts(ctx, definition)
+	if err != nil {
 		return err
 	}
 	if update.Spec, err = s.restrictNewPrograms(ctx, definition, current); err != nil || request.GetSkipStartCheck() {
 		return err
 	}
-	return s.checkNewCode(ctx, current, update.Spec)
+	return s.checkNewCode(ctx, current, update.Spec, sizes)
 }
 
 // checkUpdate returns why definition cannot replace that of current.

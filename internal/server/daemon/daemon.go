@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
 
@@ -167,7 +168,7 @@ func (d *Daemon) startNode() (err error) {
 	if err != nil {
 		return err
 	}
-	subprocesses.PrepareArtifact, subprocesses.StartCommand = artifacts.PrepareDirectory, d.startTaskCommand
+	subprocesses.PrepareArtifacts, subprocesses.StartCommand = artifacts.PrepareWorkingDirectory, d.startTaskCommand
 	subprocesses.HiddenFile = config.CredentialsPath
 	newLauncher := func(backends executor.BackendFactory) executor.Launcher {
 		return d.trackInstances(executor.NewLauncher(d.Loop.Post, backends, subprocesses.Directory))
@@ -180,16 +181,17 @@ func (d *Daemon) startNode() (err error) {
 	cpuCount, memoryBytes := measureCapacity()
 	d.Node = node.New(env, node.Config{
 		Control: control.Config{JoinAddresses: config.Join, Node: controlstate.Node{
-			Member:      self,
-			Address:     config.Advertise,
-			APIAddress:  config.AdvertiseAPI,
-			Zone:        config.Zone,
-			Release:     config.Version,
-			Labels:      config.Labels,
-			CPU:         cpuCount,
-			MemoryBytes: memoryBytes,
-			DiskLimit:   config.DiskLimit,
-			Handlers:    slices.Sorted(maps.Keys(config.Handlers)),
+			Member:       self,
+			Address:      config.Advertise,
+			APIAddress:   config.AdvertiseAPI,
+			Zone:         config.Zone,
+			Release:      config.Version,
+			Labels:       config.Labels,
+			CPU:          cpuCount,
+			MemoryBytes:  memoryBytes,
+			DiskLimit:    config.DiskLimit,
+			Architecture: runtime.GOARCH,
+			Handlers:     slices.Sorted(maps.Keys(config.Handlers)),
 		}},
 		SpoolLimitBytes: config.SpoolLimit,
 		Launcher:        launcher,

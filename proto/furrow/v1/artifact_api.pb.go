@@ -111,6 +111,320 @@ func (x *UploadArtifactResponse) GetHash() string {
 	return ""
 }
 
+type PollUploadRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "tree:" and the SHA-256 of the root chunk in hexadecimal: the value for StageSpec.artifact or ArtifactSpec.hash.
+	Hash string `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	// That of the last response. 0 starts or resumes the upload, as after any failed call.
+	Cursor uint64 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// An estimate of the size of all distinct chunks after their compression.
+	StoredBytes int64 `protobuf:"varint,3,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	// The name of the pipeline that will use the artifact. It selects the nodes that have the chunks of its earlier revisions.
+	Pipeline string `protobuf:"bytes,4,opt,name=pipeline,proto3" json:"pipeline,omitempty"`
+	// The nodes that now run these stages of the pipeline get the artifact too, so that an update does not pause them.
+	Uses []*ArtifactUse `protobuf:"bytes,5,rep,name=uses,proto3" json:"uses,omitempty"`
+	// ArchiveAttributes.unpacked_bytes. It lets the cluster refuse at once an artifact that no node could run.
+	UnpackedBytes int64 `protobuf:"varint,6,opt,name=unpacked_bytes,json=unpackedBytes,proto3" json:"unpacked_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PollUploadRequest) Reset() {
+	*x = PollUploadRequest{}
+	mi := &file_furrow_v1_artifact_api_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PollUploadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PollUploadRequest) ProtoMessage() {}
+
+func (x *PollUploadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_v1_artifact_api_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PollUploadRequest.ProtoReflect.Descriptor instead.
+func (*PollUploadRequest) Descriptor() ([]byte, []int) {
+	return file_furrow_v1_artifact_api_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PollUploadRequest) GetHash() string {
+	if x != nil {
+		return x.Hash
+	}
+	return ""
+}
+
+func (x *PollUploadRequest) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
+func (x *PollUploadRequest) GetStoredBytes() int64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *PollUploadRequest) GetPipeline() string {
+	if x != nil {
+		return x.Pipeline
+	}
+	return ""
+}
+
+func (x *PollUploadRequest) GetUses() []*ArtifactUse {
+	if x != nil {
+		return x.Uses
+	}
+	return nil
+}
+
+func (x *PollUploadRequest) GetUnpackedBytes() int64 {
+	if x != nil {
+		return x.UnpackedBytes
+	}
+	return 0
+}
+
+// ArtifactUse names a stage that will use an artifact.
+type ArtifactUse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Stage string                 `protobuf:"bytes,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	// ArtifactSpec.arch.
+	Arch          string `protobuf:"bytes,2,opt,name=arch,proto3" json:"arch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArtifactUse) Reset() {
+	*x = ArtifactUse{}
+	mi := &file_furrow_v1_artifact_api_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArtifactUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArtifactUse) ProtoMessage() {}
+
+func (x *ArtifactUse) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_v1_artifact_api_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArtifactUse.ProtoReflect.Descriptor instead.
+func (*ArtifactUse) Descriptor() ([]byte, []int) {
+	return file_furrow_v1_artifact_api_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ArtifactUse) GetStage() string {
+	if x != nil {
+		return x.Stage
+	}
+	return ""
+}
+
+func (x *ArtifactUse) GetArch() string {
+	if x != nil {
+		return x.Arch
+	}
+	return ""
+}
+
+type PollUploadResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Cursor uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The chunks that were requested since the cursor of the request.
+	RequestedHashes [][]byte `protobuf:"bytes,2,rep,name=requested_hashes,json=requestedHashes,proto3" json:"requested_hashes,omitempty"`
+	// Three nodes have fsynced the artifact.
+	IsStored bool `protobuf:"varint,3,opt,name=is_stored,json=isStored,proto3" json:"is_stored,omitempty"`
+	// The nodes that are still receiving the artifact. The upload has ended if it is_stored and there are none.
+	PendingNodes []string `protobuf:"bytes,4,rep,name=pending_nodes,json=pendingNodes,proto3" json:"pending_nodes,omitempty"`
+	// The most that any of them lacks, before compression. It is absent until all know that.
+	MissingBytes  *int64 `protobuf:"varint,5,opt,name=missing_bytes,json=missingBytes,proto3,oneof" json:"missing_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PollUploadResponse) Reset() {
+	*x = PollUploadResponse{}
+	mi := &file_furrow_v1_artifact_api_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PollUploadResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PollUploadResponse) ProtoMessage() {}
+
+func (x *PollUploadResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_v1_artifact_api_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PollUploadResponse.ProtoReflect.Descriptor instead.
+func (*PollUploadResponse) Descriptor() ([]byte, []int) {
+	return file_furrow_v1_artifact_api_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PollUploadResponse) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
+func (x *PollUploadResponse) GetRequestedHashes() [][]byte {
+	if x != nil {
+		return x.RequestedHashes
+	}
+	return nil
+}
+
+func (x *PollUploadResponse) GetIsStored() bool {
+	if x != nil {
+		return x.IsStored
+	}
+	return false
+}
+
+func (x *PollUploadResponse) GetPendingNodes() []string {
+	if x != nil {
+		return x.PendingNodes
+	}
+	return nil
+}
+
+func (x *PollUploadResponse) GetMissingBytes() int64 {
+	if x != nil && x.MissingBytes != nil {
+		return *x.MissingBytes
+	}
+	return 0
+}
+
+type PutChunksRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// PollUploadRequest.hash.
+	Hash string `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	// Each is the byte 0 and the chunk's bytes, or the byte 1 and those bytes as a Zstandard frame.
+	Chunks        [][]byte `protobuf:"bytes,2,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutChunksRequest) Reset() {
+	*x = PutChunksRequest{}
+	mi := &file_furrow_v1_artifact_api_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutChunksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutChunksRequest) ProtoMessage() {}
+
+func (x *PutChunksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_v1_artifact_api_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutChunksRequest.ProtoReflect.Descriptor instead.
+func (*PutChunksRequest) Descriptor() ([]byte, []int) {
+	return file_furrow_v1_artifact_api_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PutChunksRequest) GetHash() string {
+	if x != nil {
+		return x.Hash
+	}
+	return ""
+}
+
+func (x *PutChunksRequest) GetChunks() [][]byte {
+	if x != nil {
+		return x.Chunks
+	}
+	return nil
+}
+
+type PutChunksResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutChunksResponse) Reset() {
+	*x = PutChunksResponse{}
+	mi := &file_furrow_v1_artifact_api_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutChunksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutChunksResponse) ProtoMessage() {}
+
+func (x *PutChunksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_v1_artifact_api_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutChunksResponse.ProtoReflect.Descriptor instead.
+func (*PutChunksResponse) Descriptor() ([]byte, []int) {
+	return file_furrow_v1_artifact_api_proto_rawDescGZIP(), []int{6}
+}
+
 var File_furrow_v1_artifact_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_artifact_api_proto_rawDesc = "" +
@@ -119,9 +433,33 @@ const file_furrow_v1_artifact_api_proto_rawDesc = "" +
 	"\x15UploadArtifactRequest\x12\x18\n" +
 	"\aarchive\x18\x01 \x01(\fR\aarchive\",\n" +
 	"\x16UploadArtifactResponse\x12\x12\n" +
-	"\x04hash\x18\x01 \x01(\tR\x04hash2h\n" +
+	"\x04hash\x18\x01 \x01(\tR\x04hash\"\xd1\x01\n" +
+	"\x11PollUploadRequest\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\tR\x04hash\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12!\n" +
+	"\fstored_bytes\x18\x03 \x01(\x03R\vstoredBytes\x12\x1a\n" +
+	"\bpipeline\x18\x04 \x01(\tR\bpipeline\x12*\n" +
+	"\x04uses\x18\x05 \x03(\v2\x16.furrow.v1.ArtifactUseR\x04uses\x12%\n" +
+	"\x0eunpacked_bytes\x18\x06 \x01(\x03R\runpackedBytes\"7\n" +
+	"\vArtifactUse\x12\x14\n" +
+	"\x05stage\x18\x01 \x01(\tR\x05stage\x12\x12\n" +
+	"\x04arch\x18\x02 \x01(\tR\x04arch\"\xd5\x01\n" +
+	"\x12PollUploadResponse\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12)\n" +
+	"\x10requested_hashes\x18\x02 \x03(\fR\x0frequestedHashes\x12\x1b\n" +
+	"\tis_stored\x18\x03 \x01(\bR\bisStored\x12#\n" +
+	"\rpending_nodes\x18\x04 \x03(\tR\fpendingNodes\x12(\n" +
+	"\rmissing_bytes\x18\x05 \x01(\x03H\x00R\fmissingBytes\x88\x01\x01B\x10\n" +
+	"\x0e_missing_bytes\">\n" +
+	"\x10PutChunksRequest\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\tR\x04hash\x12\x16\n" +
+	"\x06chunks\x18\x02 \x03(\fR\x06chunks\"\x13\n" +
+	"\x11PutChunksResponse2\xfb\x01\n" +
 	"\x0fArtifactService\x12U\n" +
-	"\x0eUploadArtifact\x12 .furrow.v1.UploadArtifactRequest\x1a!.furrow.v1.UploadArtifactResponseB0Z.furrow.example/furrow/proto/furrow/v1;furrowv1b\x06proto3"
+	"\x0eUploadArtifact\x12 .furrow.v1.UploadArtifactRequest\x1a!.furrow.v1.UploadArtifactResponse\x12I\n" +
+	"\n" +
+	"PollUpload\x12\x1c.furrow.v1.PollUploadRequest\x1a\x1d.furrow.v1.PollUploadResponse\x12F\n" +
+	"\tPutChunks\x12\x1b.furrow.v1.PutChunksRequest\x1a\x1c.furrow.v1.PutChunksResponseB0Z.furrow.example/furrow/proto/furrow/v1;furrowv1b\x06proto3"
 
 var (
 	file_furrow_v1_artifact_api_proto_rawDescOnce sync.Once
@@ -135,19 +473,29 @@ func file_furrow_v1_artifact_api_proto_rawDescGZIP() []byte {
 	return file_furrow_v1_artifact_api_proto_rawDescData
 }
 
-var file_furrow_v1_artifact_api_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_furrow_v1_artifact_api_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_furrow_v1_artifact_api_proto_goTypes = []any{
 	(*UploadArtifactRequest)(nil),  // 0: furrow.v1.UploadArtifactRequest
 	(*UploadArtifactResponse)(nil), // 1: furrow.v1.UploadArtifactResponse
+	(*PollUploadRequest)(nil),      // 2: furrow.v1.PollUploadRequest
+	(*ArtifactUse)(nil),            // 3: furrow.v1.ArtifactUse
+	(*PollUploadResponse)(nil),     // 4: furrow.v1.PollUploadResponse
+	(*PutChunksRequest)(nil),       // 5: furrow.v1.PutChunksRequest
+	(*PutChunksResponse)(nil),      // 6: furrow.v1.PutChunksResponse
 }
 var file_furrow_v1_artifact_api_proto_depIdxs = []int32{
-	0, // 0: furrow.v1.ArtifactService.UploadArtifact:input_type -> furrow.v1.UploadArtifactRequest
-	1, // 1: furrow.v1.ArtifactService.UploadArtifact:output_type -> furrow.v1.UploadArtifactResponse
-	1, // [1:2] is the sub-list for method output_type
-	0, // [0:1] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	3, // 0: furrow.v1.PollUploadRequest.uses:type_name -> furrow.v1.ArtifactUse
+	0, // 1: furrow.v1.ArtifactService.UploadArtifact:input_type -> furrow.v1.UploadArtifactRequest
+	2, // 2: furrow.v1.ArtifactService.PollUpload:input_type -> furrow.v1.PollUploadRequest
+	5, // 3: furrow.v1.ArtifactService.PutChunks:input_type -> furrow.v1.PutChunksRequest
+	1, // 4: furrow.v1.ArtifactService.UploadArtifact:output_type -> furrow.v1.UploadArtifactResponse
+	4, // 5: furrow.v1.ArtifactService.PollUpload:output_type -> furrow.v1.PollUploadResponse
+	6, // 6: furrow.v1.ArtifactService.PutChunks:output_type -> furrow.v1.PutChunksResponse
+	4, // [4:7] is the sub-list for method output_type
+	1, // [1:4] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_artifact_api_proto_init() }
@@ -155,13 +503,14 @@ func file_furrow_v1_artifact_api_proto_init() {
 	if File_furrow_v1_artifact_api_proto != nil {
 		return
 	}
+	file_furrow_v1_artifact_api_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_v1_artifact_api_proto_rawDesc), len(file_furrow_v1_artifact_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

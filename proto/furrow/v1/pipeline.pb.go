@@ -226,8 +226,10 @@ type StageSpec struct {
 	Handler string `protobuf:"bytes,3,opt,name=handler,proto3" json:"handler,omitempty"`
 	// The program and arguments of a subprocess task.
 	Command []string `protobuf:"bytes,4,rep,name=command,proto3" json:"command,omitempty"`
-	// The SHA-256, in hexadecimal, of the uploaded archive in which command runs.
+	// The hash of the uploaded artifact in which command runs. It excludes artifacts.
 	Artifact string `protobuf:"bytes,5,opt,name=artifact,proto3" json:"artifact,omitempty"`
+	// The uploaded artifacts of which the working directory of command consists. It requires protocol version 4.
+	Artifacts []*ArtifactSpec `protobuf:"bytes,200,rep,name=artifacts,proto3" json:"artifacts,omitempty"`
 	// The number of tasks. Messages are partitioned among them by key.
 	Parallelism uint32 `protobuf:"varint,6,opt,name=parallelism,proto3" json:"parallelism,omitempty"`
 	// The labels that a node must have to run a task of this stage.
@@ -325,6 +327,13 @@ func (x *StageSpec) GetArtifact() string {
 	return ""
 }
 
+func (x *StageSpec) GetArtifacts() []*ArtifactSpec {
+	if x != nil {
+		return x.Artifacts
+	}
+	return nil
+}
+
 func (x *StageSpec) GetParallelism() uint32 {
 	if x != nil {
 		return x.Parallelism
@@ -416,6 +425,79 @@ func (x *StageSpec) GetMinSubprocessVersion() uint32 {
 	return 0
 }
 
+// ArtifactSpec places one uploaded file or directory in the working directory of a stage.
+type ArtifactSpec struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// UploadArtifactResponse.hash or PollUploadRequest.hash.
+	Hash string `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	// Its path in the working directory; "" means ".". A file keeps its own name below "." and below a path that ends with "/".
+	Mount string `protobuf:"bytes,2,opt,name=mount,proto3" json:"mount,omitempty"`
+	// If set, only nodes of this architecture, such as "arm64", get it. A stage that names any runs only on those that it names.
+	Arch string `protobuf:"bytes,3,opt,name=arch,proto3" json:"arch,omitempty"`
+	// The part of a node's disk limit that the artifact takes, stored and unpacked. The cluster sets it.
+	DiskBytes     int64 `protobuf:"varint,4,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArtifactSpec) Reset() {
+	*x = ArtifactSpec{}
+	mi := &file_furrow_v1_pipeline_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArtifactSpec) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArtifactSpec) ProtoMessage() {}
+
+func (x *ArtifactSpec) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_v1_pipeline_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArtifactSpec.ProtoReflect.Descriptor instead.
+func (*ArtifactSpec) Descriptor() ([]byte, []int) {
+	return file_furrow_v1_pipeline_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ArtifactSpec) GetHash() string {
+	if x != nil {
+		return x.Hash
+	}
+	return ""
+}
+
+func (x *ArtifactSpec) GetMount() string {
+	if x != nil {
+		return x.Mount
+	}
+	return ""
+}
+
+func (x *ArtifactSpec) GetArch() string {
+	if x != nil {
+		return x.Arch
+	}
+	return ""
+}
+
+func (x *ArtifactSpec) GetDiskBytes() int64 {
+	if x != nil {
+		return x.DiskBytes
+	}
+	return 0
+}
+
 var File_furrow_v1_pipeline_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_pipeline_proto_rawDesc = "" +
@@ -435,13 +517,14 @@ const file_furrow_v1_pipeline_proto_rawDesc = "" +
 	"hasResults\x12(\n" +
 	"\x10has_dead_letters\x18\x05 \x01(\bR\x0ehasDeadLetters\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x06 \x01(\bR\tisDeleted\"\x95\x06\n" +
+	"is_deleted\x18\x06 \x01(\bR\tisDeleted\"\xcd\x06\n" +
 	"\tStageSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06inputs\x18\x02 \x03(\tR\x06inputs\x12\x18\n" +
 	"\ahandler\x18\x03 \x01(\tR\ahandler\x12\x18\n" +
 	"\acommand\x18\x04 \x03(\tR\acommand\x12\x1a\n" +
-	"\bartifact\x18\x05 \x01(\tR\bartifact\x12 \n" +
+	"\bartifact\x18\x05 \x01(\tR\bartifact\x126\n" +
+	"\tartifacts\x18\xc8\x01 \x03(\v2\x17.furrow.v1.ArtifactSpecR\tartifacts\x12 \n" +
 	"\vparallelism\x18\x06 \x01(\rR\vparallelism\x12G\n" +
 	"\vconstraints\x18\a \x03(\v2%.furrow.v1.StageSpec.ConstraintsEntryR\vconstraints\x12\x10\n" +
 	"\x03cpu\x18\b \x01(\x01R\x03cpu\x12!\n" +
@@ -463,7 +546,13 @@ const file_furrow_v1_pipeline_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a9\n" +
 	"\vConfigEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B0Z.furrow.example/furrow/proto/furrow/v1;furrowv1b\x06proto3"
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"k\n" +
+	"\fArtifactSpec\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\tR\x04hash\x12\x14\n" +
+	"\x05mount\x18\x02 \x01(\tR\x05mount\x12\x12\n" +
+	"\x04arch\x18\x03 \x01(\tR\x04arch\x12\x1d\n" +
+	"\n" +
+	"disk_bytes\x18\x04 \x01(\x03R\tdiskBytesB0Z.furrow.example/furrow/proto/furrow/v1;furrowv1b\x06proto3"
 
 var (
 	file_furrow_v1_pipeline_proto_rawDescOnce sync.Once
@@ -477,25 +566,27 @@ func file_furrow_v1_pipeline_proto_rawDescGZIP() []byte {
 	return file_furrow_v1_pipeline_proto_rawDescData
 }
 
-var file_furrow_v1_pipeline_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_furrow_v1_pipeline_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_furrow_v1_pipeline_proto_goTypes = []any{
 	(*PipelineSpec)(nil),   // 0: furrow.v1.PipelineSpec
 	(*PipelineLayout)(nil), // 1: furrow.v1.PipelineLayout
 	(*TaskGroup)(nil),      // 2: furrow.v1.TaskGroup
 	(*StageSpec)(nil),      // 3: furrow.v1.StageSpec
-	nil,                    // 4: furrow.v1.StageSpec.ConstraintsEntry
-	nil,                    // 5: furrow.v1.StageSpec.ConfigEntry
+	(*ArtifactSpec)(nil),   // 4: furrow.v1.ArtifactSpec
+	nil,                    // 5: furrow.v1.StageSpec.ConstraintsEntry
+	nil,                    // 6: furrow.v1.StageSpec.ConfigEntry
 }
 var file_furrow_v1_pipeline_proto_depIdxs = []int32{
 	3, // 0: furrow.v1.PipelineSpec.stages:type_name -> furrow.v1.StageSpec
 	2, // 1: furrow.v1.PipelineLayout.groups:type_name -> furrow.v1.TaskGroup
-	4, // 2: furrow.v1.StageSpec.constraints:type_name -> furrow.v1.StageSpec.ConstraintsEntry
-	5, // 3: furrow.v1.StageSpec.config:type_name -> furrow.v1.StageSpec.ConfigEntry
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 2: furrow.v1.StageSpec.artifacts:type_name -> furrow.v1.ArtifactSpec
+	5, // 3: furrow.v1.StageSpec.constraints:type_name -> furrow.v1.StageSpec.ConstraintsEntry
+	6, // 4: furrow.v1.StageSpec.config:type_name -> furrow.v1.StageSpec.ConfigEntry
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_pipeline_proto_init() }
@@ -509,7 +600,7 @@ func file_furrow_v1_pipeline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_v1_pipeline_proto_rawDesc), len(file_furrow_v1_pipeline_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"furrow.example/furrow/internal/node/controlplane/controlstate/controlstatepb"
 )
@@ -57,11 +58,18 @@ func (s *State) findLowestProtocolVersion() uint32 {
 // field from its snapshots, and so would not know after its own upgrade which nodes were upgraded before it.
 const versionHandlerFormat = "furrow protocol %d release %q"
 
+// architectureHandlerPrefix encodes the architecture as the name before that, for the same reason.
+const architectureHandlerPrefix = "furrow architecture "
+
 func (n *Node) encodeHandlers() []string {
 	if n.ProtocolVersion() == FirstProtocolVersion {
 		return n.Handlers
 	}
-	return append(slices.Clip(n.Handlers), fmt.Sprintf(versionHandlerFormat, n.ProtocolVersion(), n.Release))
+	encoded := slices.Clip(n.Handlers)
+	if n.Architecture != "" {
+		encoded = append(encoded, architectureHandlerPrefix+n.Architecture)
+	}
+	return append(encoded, fmt.Sprintf(versionHandlerFormat, n.ProtocolVersion(), n.Release))
 }
 
 func (n *Node) decodeHandlers(encoded []string) {
@@ -70,6 +78,9 @@ func (n *Node) decodeHandlers(encoded []string) {
 		if _, err := fmt.Sscanf(encoded[last], versionHandlerFormat, &version, &n.Release); err == nil {
 			encoded = encoded[:last]
 		}
+	}
+	if last := len(encoded) - 1; last >= 0 && strings.HasPrefix(encoded[last], architectureHandlerPrefix) {
+		n.Architecture, encoded = strings.TrimPrefix(encoded[last], architectureHandlerPrefix), encoded[:last]
 	}
 	if len(encoded) > 0 {
 		n.Handlers = encoded

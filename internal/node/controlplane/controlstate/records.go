@@ -45,6 +45,8 @@ type Node struct {
 	MemoryBytes int64
 	DiskLimit   int64
 	Handlers    []string
+	// Architecture is the node's runtime.GOARCH, or "" below protocol version 4.
+	Architecture string
 	// Release is the version of the node's binary, or "" at FirstProtocolVersion.
 	Release string
 	// OtherProtocolVersion is 0 for CurrentProtocolVersion. See ProtocolVersion.

@@ -9,6 +9,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
@@ -73,7 +74,7 @@ func isEligible(node *controlstate.Node, stage *furrowv1.StageSpec) bool {
 }
 
 func matchesConstraints(node *controlstate.Node, stage *furrowv1.StageSpec) bool {
-	return node.HasLabels(stage.GetConstraints())
+	return node.MeetsConstraints(stage)
 }
 
 func hasHandler(node *controlstate.Node, stage *furrowv1.StageSpec) bool {
@@ -108,11 +109,20 @@ func (p *Planner) FindUnmetRequirement(task *controlstate.Task, nodes []*control
 	return ""
 }
 
-// SelectMatchingNodes returns those of nodes that have the labels and the handler of stage, or else what they lack.
+// SelectMatchingNodes returns those of nodes that meet the constraints and have the handler of stage, or else what they lack.
 func SelectMatchingNodes(nodes []*controlstate.Node, stage *furrowv1.StageSpec) (matching []*controlstate.Node, unmetRequirement string) {
-	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node *controlstate.Node) bool { return !matchesConstraints(node, stage) })
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node *controlstate.Node) bool { return !node.HasLabels(stage.GetConstraints()) })
 	if len(nodes) == 0 {
 		return nil, "the labels " + formatLabels(stage.GetConstraints())
+	}
+	nodes = slices.DeleteFunc(nodes, func(node *controlstate.Node) bool { return !spec.SupportsArchitecture(stage, node.Architecture) })
+	if len(nodes) == 0 {
+		return nil, "the architecture " + strings.Join(spec.ListArchitectures(stage), " or ") + formatQualifier(stage)
+	}
+	diskBytes := spec.CountArtifactDiskBytes(stage, nodes[0].Architecture)
+	nodes = slices.DeleteFunc(nodes, func(node *controlstate.Node) bool { return !matchesConstraints(node, stage) })
+	if len(nodes) == 0 {
+		return nil, fmt.Sprintf("a disk-limit of %s for the stage's artifacts%s", humanize.IBytes(uint64(diskBytes)), formatQualifier(stage))
 	}
 	nodes = slices.DeleteFunc(nodes, func(node *controlstate.Node) bool { return !hasHandler(node, stage) })
 	if len(nodes) == 0 {

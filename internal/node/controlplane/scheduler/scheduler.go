@@ -88,7 +88,7 @@ func (s *Scheduler) ExplainUnplaced(id ident.TaskID) string {
 		return ""
 	}
 	if owner, _ := state.Node(task.Owner.Name); state.IsLive(task.Owner) && !task.IsLogOnly {
-		if owner.HasLabels(placement.FindStage(state, id).GetConstraints()) {
+		if owner.MeetsConstraints(placement.FindStage(state, id)) {
 			return ""
 		}
 		return s.ExplainMissingTarget(task)

@@ -1,10 +1,12 @@
 package artifact
 
 import (
+	"crypto/sha256"
 	"math"
 	"regexp"
 	"strconv"
 
+	"furrow.example/furrow/internal/model/chunktree"
 	"furrow.example/furrow/internal/node/dataplane/artifact/artifactpb"
 	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
 	"furrow.example/furrow/internal/node/messaging/transfer"
@@ -18,8 +20,10 @@ const (
 
 var hashPattern = regexp.MustCompile(`^[0-9a-f]{64}$`)
 
+func isValidHash(hash string) bool { return hashPattern.MatchString(hash) || chunktree.IsID(hash) }
+
 // blob is an archive in the store: one stream of chunks, and a manifest that is written after them. Writes become
-// durable in order, so a stream with a manifest is complete.
+// durable in order, so a stream with a manifest is complete. That of a tree has only the manifest.
 type blob struct {
 	store     platform.Store
 	stream    platform.Stream
@@ -29,18 +33,21 @@ type blob struct {
 
 func newBlob(store platform.Store, hash string, sizeBytes int64) blob {
 	stream := platform.Stream{Space: platform.SpaceArtifact}
+	digits := hash[len(hash)-2*sha256.Size:]
 	for index := range stream.ID {
-		stream.ID[index], _ = strconv.ParseUint(hash[16*index:][:16], 16, 64) // hash matches hashPattern.
+		stream.ID[index], _ = strconv.ParseUint(digits[16*index:][:16], 16, 64) // hash has passed isValidHash.
 	}
 	return blob{store: store, stream: stream, hash: hash, sizeBytes: sizeBytes}
 }
 
-// loadCopies returns the complete archives in store, and deletes interrupted downloads.
+// loadCopies returns the artifacts in store, and deletes the interrupted downloads of compressed archives.
 func loadCopies(store platform.Store) (copies []*localCopy) {
 	for _, stream := range store.ListStreams(platform.SpaceArtifact) {
 		var manifest artifactpb.Manifest
-		if value, _ := store.Get(stream, manifestIndex); manifest.UnmarshalVT(value) == nil && hashPattern.MatchString(manifest.Hash) {
-			copies = append(copies, &localCopy{blob: newBlob(store, manifest.Hash, manifest.SizeBytes), unusedCount: manifest.UnusedCount})
+		if value, _ := store.Get(stream, manifestIndex); manifest.UnmarshalVT(value) == nil && isValidHash(manifest.Hash) {
+			copies = append(copies, &localCopy{
+				blob: newBlob(store, manifest.Hash, manifest.SizeBytes), unusedCount: manifest.UnusedCount, isPartial: manifest.IsPartial,
+			})
 		} else {
 			store.Delete(stream, 0, math.MaxUint64)
 		}
@@ -67,10 +74,6 @@ func (b blob) readChunk(index uint64) []byte {
 	}
 	data, _ := b.store.Get(b.stream, index)
 	return data
-}
-
-func (b blob) writeManifest(unusedCount uint32) {
-	b.store.Put(b.stream, manifestIndex, platform.Encode(&artifactpb.Manifest{Hash: b.hash, SizeBytes: b.sizeBytes, UnusedCount: unusedCount}))
 }
 
 func (b blob) deleteRecords() {

@@ -16,15 +16,16 @@ import (
 const (
 	windowChunks = 8
 	// maxQueuedBytes keeps repeated requests from filling the queue of a slow link.
-	maxQueuedBytes = 2 * windowChunks * chunkBytes
+	maxQueuedBytes    = 2 * windowChunks * chunkBytes
+	maxQueryBatchSize = 96
 
+	// These durations are those at the base time scale.
 	queryInterval      = 500 * time.Millisecond
-	maxQueryBatchSize  = 96
 	responseTimeout    = 3 * time.Second
 	downloadRetryDelay = 15 * time.Second
 )
 
-// download pulls one archive from one source at a time. Without a source it queries other nodes in growing batches.
+// download pulls one compressed archive from one source at a time. Without a source it queries other nodes in growing batches.
 // Chunks are kept when the source changes.
 type download struct {
 	blob
@@ -78,7 +79,7 @@ func (d *download) querySources() {
 		d.source, d.unqueried, d.queryBatchSize = "", d.service.listSources(d.hash), holderCount
 	}
 	if len(d.unqueried) == 0 {
-		d.finish(errcode.New(errcode.DataUnavailable, "no reachable node has artifact %s; upload it with `furrow pipeline update`", d.hash))
+		d.finish(newMissingError(d.hash))
 		return
 	}
 	batch := d.unqueried[:min(d.queryBatchSize, len(d.unqueried))]
@@ -87,9 +88,9 @@ func (d *download) querySources() {
 	}
 	d.unqueried, d.queryBatchSize = d.unqueried[len(batch):], min(2*d.queryBatchSize, maxQueryBatchSize)
 	if len(d.unqueried) > 0 {
-		d.alarm.Reset(queryInterval)
+		d.alarm.Reset(d.service.scaleInterval(queryInterval))
 	} else {
-		d.alarm.Reset(responseTimeout)
+		d.alarm.Reset(d.service.scaleInterval(responseTimeout))
 	}
 }
 
@@ -107,7 +108,7 @@ func (d *download) considerSource(name string, sizeBytes int64) {
 	}
 	d.source = name
 	d.alarm.Stop()
-	d.chunks.Start(responseTimeout, 1)
+	d.chunks.Start(d.service.scaleInterval(responseTimeout), 1)
 }
 
 func (d *download) resetContent(sizeBytes int64) {
@@ -187,11 +188,7 @@ func (d *download) finish(err error) {
 	delete(s.downloads, d.hash)
 	if err == nil {
 		d.chunks.Reset()
-		d.writeManifest(0)
-		s.copies[d.hash] = &localCopy{blob: d.blob}
-		s.env.Logger.Info("artifact stored", "hash", d.hash, "bytes", d.sizeBytes)
-		s.collectAlarm.FireWithin(collectionInterval)
-		s.reconcileAlarm.FireWithin(reconcileDelay)
+		s.addCopy(d.blob)
 	} else {
 		if errcode.Of(err) == errcode.DataUnavailable && d.hashedCount > 0 {
 			s.suspendedDownloads[d.hash] = d
@@ -200,7 +197,7 @@ func (d *download) finish(err error) {
 			d.discardChunks()
 		}
 		s.env.Logger.Warn("artifact download failed", "hash", d.hash, "error", err)
-		s.reconcileAlarm.FireWithin(downloadRetryDelay)
+		s.reconcileAlarm.FireWithin(s.scaleInterval(downloadRetryDelay))
 	}
 	for _, done := range d.waiters {
 		done(err)

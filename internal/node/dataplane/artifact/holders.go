@@ -3,38 +3,101 @@ package artifact
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"furrow.example/furrow/internal/base/rendezvous"
+	"furrow.example/furrow/internal/model/chunktree"
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/platform"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
 const holderCount = 3
 
-// ListHashes returns the distinct artifacts of a pipeline.
+// ListHashes returns the distinct artifacts of a pipeline, for all architectures.
 func ListHashes(pipeline *furrowv1.PipelineSpec) (hashes []string) {
 	for _, stage := range pipeline.GetStages() {
-		if hash := stage.GetArtifact(); hash != "" && !slices.Contains(hashes, hash) {
-			hashes = append(hashes, hash)
+		for _, entry := range spec.ListArtifacts(stage) {
+			hashes = append(hashes, entry.GetHash())
+		}
+	}
+	slices.Sort(hashes)
+	return slices.Compact(hashes)
+}
+
+// listTaskHashes returns the artifacts that the named node needs for a task's current code, and for the retired code that a
+// replay may run.
+func listTaskHashes(state *controlstate.State, task *controlstate.Task, name string) (hashes []string) {
+	pipeline, found := state.Pipeline(task.ID.Pipeline())
+	if !found || task.ID.StageIndex() >= len(pipeline.Spec.GetStages()) {
+		return nil
+	}
+	stages := []*furrowv1.StageSpec{pipeline.Spec.GetStages()[task.ID.StageIndex()]}
+	for _, code := range pipeline.RetiredCode {
+		if task.MayNeedCode(code) {
+			stages = append(stages, code.GetStage())
+		}
+	}
+	for _, stage := range stages {
+		for _, entry := range spec.SelectArtifacts(stage, getArchitecture(state, name)) {
+			hashes = append(hashes, entry.GetHash())
 		}
 	}
 	return hashes
 }
 
-// listTaskHashes returns the artifacts of a task's current code, and of the retired code that it may need for a replay.
-func listTaskHashes(state *controlstate.State, task *controlstate.Task) []string {
-	pipeline, found := state.Pipeline(task.ID.Pipeline())
-	if !found || task.ID.StageIndex() >= len(pipeline.Spec.GetStages()) {
-		return nil
+func getArchitecture(state *controlstate.State, name string) string {
+	if node, found := state.Node(name); found {
+		return node.Architecture
 	}
-	hashes := []string{pipeline.Spec.GetStages()[task.ID.StageIndex()].GetArtifact()}
-	for _, code := range pipeline.RetiredCode {
-		if task.MayNeedCode(code) {
-			hashes = append(hashes, code.GetStage().GetArtifact())
+	return ""
+}
+
+// listTaskNodes returns the nodes that are not down, and are the owner or a standby of a task of pipeline that they select.
+// They are sorted by zone, which is the order in which they forward chunks.
+func listTaskNodes(state *controlstate.State, pipeline ident.PipelineID, isSelected func(*controlstate.Task, string) bool) (nodes []*controlstate.Node) {
+	for _, task := range state.TasksOfPipeline(pipeline) {
+		for _, name := range []string{task.Owner.Name, task.Standby, task.SecondStandby} {
+			if node, found := state.Node(name); found && node.Status != controlstate.NodeDown && isSelected(task, name) {
+				nodes = append(nodes, node)
+			}
 		}
 	}
-	return slices.DeleteFunc(hashes, func(hash string) bool { return hash == "" })
+	slices.SortFunc(nodes, func(a, b *controlstate.Node) int {
+		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.Member.Name, b.Member.Name))
+	})
+	return slices.Compact(nodes)
+}
+
+// listUsers returns the nodes that need an artifact for the tasks of the pipeline in references.
+func (s *Service) listUsers(hash string) []*controlstate.Node {
+	state := s.control.State()
+	return listTaskNodes(state, s.references[hash].id, func(task *controlstate.Task, name string) bool {
+		return slices.Contains(listTaskHashes(state, task, name), hash)
+	})
+}
+
+// getHolderKey returns the rendezvous key of an artifact's holders. That of a tree is the name of a pipeline that references
+// it, or else pipelineName, so that the next revision goes to the nodes that have most of its chunks.
+func (s *Service) getHolderKey(hash, pipelineName string) string {
+	if chunktree.IsID(hash) {
+		return cmp.Or(s.references[hash].name, pipelineName)
+	}
+	return hash
+}
+
+// ListHolders returns the nodes that store an artifact of the named pipeline, unless they are full.
+func (s *Service) ListHolders(hash, pipelineName string) []string {
+	return listNames(chooseHolders(s.control.State(), s.getHolderKey(hash, pipelineName), func(ident.Member) bool { return false }))
+}
+
+func listNames(members []ident.Member) (names []string) {
+	for _, member := range members {
+		names = append(names, member.Name)
+	}
+	return names
 }
 
 // listReferencedHashes returns the artifacts that the tasks of a pipeline may need.
@@ -46,9 +109,9 @@ func listReferencedHashes(state *controlstate.State, pipeline *controlstate.Pipe
 	return ListHashes(&furrowv1.PipelineSpec{Stages: stages})
 }
 
-// rankNodes returns the nodes that are not down, in the rendezvous order of hash.
-func rankNodes(state *controlstate.State, hash string) []*controlstate.Node {
-	key := rendezvous.NewKey("artifact", hash)
+// rankNodes returns the nodes that are not down, in the rendezvous order of holderKey.
+func rankNodes(state *controlstate.State, holderKey string) []*controlstate.Node {
+	key := rendezvous.NewKey("artifact", holderKey)
 	nodes := slices.DeleteFunc(slices.Clone(state.Nodes()), func(node *controlstate.Node) bool { return node.Status == controlstate.NodeDown })
 	slices.SortFunc(nodes, func(a, b *controlstate.Node) int {
 		return cmp.Compare(key.Score(a.Member.Name), key.Score(b.Member.Name))
@@ -57,8 +120,8 @@ func rankNodes(state *controlstate.State, hash string) []*controlstate.Node {
 }
 
 // chooseHolders returns up to holderCount nodes. It prefers nodes that are not draining, and then distinct zones.
-func chooseHolders(state *controlstate.State, hash string, isExcluded func(ident.Member) bool) (holders []ident.Member) {
-	ranked, isZoneUsed := rankNodes(state, hash), map[string]bool{}
+func chooseHolders(state *controlstate.State, holderKey string, isExcluded func(ident.Member) bool) (holders []ident.Member) {
+	ranked, isZoneUsed := rankNodes(state, holderKey), map[string]bool{}
 	for _, isEligible := range []func(*controlstate.Node) bool{
 		func(node *controlstate.Node) bool {
 			return node.Status == controlstate.NodeUp && !isZoneUsed[node.Zone]
@@ -75,25 +138,30 @@ func chooseHolders(state *controlstate.State, hash string, isExcluded func(ident
 	return holders
 }
 
-// listSources returns all other nodes that are not down, those most likely to have the archive first.
-func (s *Service) listSources(hash string) (names []string) {
-	state := s.control.State()
-	priorities := map[string]int{}
-	if pipeline, found := s.references[hash]; found {
-		for _, task := range state.TasksOfPipeline(pipeline) {
-			if slices.Contains(listTaskHashes(state, task), hash) {
-				priorities[task.Owner.Name], priorities[task.Standby] = 1, 1
-			}
+// listSources returns all other nodes that are not down: the holders, the users from the nearest, and then the rest.
+func (s *Service) listSources(hash string) []string {
+	state, users := s.control.State(), s.listUsers(hash)
+	self, _ := state.Node(s.env.Self.Name)
+	measureDistance := func(node *controlstate.Node) time.Duration {
+		if self != nil && node.Zone == self.Zone {
+			return s.env.Network.RoundTripTime(node.Member.Name)
 		}
+		return s.env.Network.RoundTripTime(node.Member.Name) + platform.MaxIdleTime
 	}
-	for _, holder := range chooseHolders(state, hash, func(ident.Member) bool { return false }) {
-		priorities[holder.Name] = 2
+	slices.SortStableFunc(users, func(a, b *controlstate.Node) int { return cmp.Compare(measureDistance(a), measureDistance(b)) })
+	names := s.ListHolders(hash, "")
+	for _, node := range slices.Concat(users, rankNodes(state, s.getHolderKey(hash, ""))) {
+		names = append(names, node.Member.Name)
 	}
-	for _, node := range rankNodes(state, hash) {
-		if node.Member.Name != s.env.Self.Name {
-			names = append(names, node.Member.Name)
-		}
-	}
-	slices.SortStableFunc(names, func(a, b string) int { return priorities[b] - priorities[a] })
-	return names
+	return s.removeRepeatedPeers(names)
+}
+
+// removeRepeatedPeers keeps the first occurrence of each name other than that of this node.
+func (s *Service) removeRepeatedPeers(names []string) []string {
+	isListed := map[string]bool{s.env.Self.Name: true}
+	return slices.DeleteFunc(names, func(name string) bool {
+		wasListed := isListed[name]
+		isListed[name] = true
+		return wasListed
+	})
 }

@@ -1,48 +1,75 @@
 package artifact
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/chunktree"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/artifact/artifactpb"
 	"furrow.example/furrow/internal/platform"
 )
 
 const (
+	// offerInterval is that at the base time scale.
 	offerInterval       = 250 * time.Millisecond
 	maxUnansweredOffers = int(responseTimeout / offerInterval)
+	// A node that downloads a tree announces the end by itself. The offers to it only check that it is alive, and get its
+	// progress for an upload, so they skip this many intervals.
+	uploadSkipCount     = 3
+	backgroundSkipCount = 15
+	// A node that has failed maxFailureCount downloads is replaced.
+	maxFailureCount = 3
+	// maxPredecessorCount recipients are named in an offer, in case some are silent.
+	maxPredecessorCount = 2
 )
 
-// replication offers a local archive to its holders, which may include this node, until all have stored it. It
-// replaces a holder that is full or silent, and sends nothing while the holders stay the same.
+// replication offers an artifact to its holders, which may include this node, until all have stored it. It replaces a
+// holder that is full or silent, and sends nothing while the holders stay the same.
 type replication struct {
-	service *Service
-	hash    string
-	alarm   *platform.Alarm
-	waiters []func(error)
-	holders []ident.Member
+	service   *Service
+	hash      string
+	sizeBytes int64
+	alarm     *platform.Alarm
+	waiters   []func(error)
+	holders   []ident.Member
 	// peers is keyed by incarnation, because a restarted node may have lost its copy.
 	peers map[ident.Member]peerState
+
+	// The other fields are for the replication of a tree that one request has started, which needs no local copy.
+	isRequested  bool
+	pipelineName string
+	// prefetchers get the offers too, but no waiter depends on them.
+	prefetchers []ident.Member
 }
 
 type peerState struct {
-	status          artifactpb.Status
-	unansweredCount int
+	// answer is the last one, or nil.
+	answer *artifactpb.Envelope
+	// intervalCount is the number of offer intervals since then, and unansweredCount that of those in which the link was not busy.
+	intervalCount, unansweredCount int
+	skipCount, failureCount        int
 }
 
 func (p peerState) isExcluded() bool {
-	return p.status == artifactpb.Status_STATUS_DISK_FULL || p.unansweredCount > maxUnansweredOffers
+	return p.answer.GetStatus() == artifactpb.Status_STATUS_DISK_FULL || p.unansweredCount > maxUnansweredOffers || p.failureCount >= maxFailureCount
+}
+
+func (s *Service) newReplication(hash string, sizeBytes int64) *replication {
+	r := &replication{service: s, hash: hash, sizeBytes: sizeBytes, peers: map[ident.Member]peerState{}}
+	r.alarm = platform.NewAlarm(s.env.Clock, r.sendOffers)
+	return r
 }
 
 // getReplication requires a local copy.
 func (s *Service) getReplication(hash string) *replication {
 	if s.replications[hash] == nil {
-		r := &replication{service: s, hash: hash, peers: map[ident.Member]peerState{}}
-		r.alarm = platform.NewAlarm(s.env.Clock, r.sendOffers)
-		s.replications[hash] = r
+		s.replications[hash] = s.newReplication(hash, s.copies[hash].sizeBytes)
 	}
 	return s.replications[hash]
 }
@@ -62,7 +89,8 @@ func (s *Service) HasNeededCopy() bool {
 }
 
 func (r *replication) chooseHolders() []ident.Member {
-	return chooseHolders(r.service.control.State(), r.hash, func(member ident.Member) bool { return r.peers[member].isExcluded() })
+	return chooseHolders(r.service.control.State(), r.service.getHolderKey(r.hash, r.pipelineName),
+		func(member ident.Member) bool { return r.peers[member].isExcluded() })
 }
 
 // restart discards all answers, and calls done when three holders have confirmed again.
@@ -75,31 +103,44 @@ func (r *replication) restart(done func(error)) {
 // retryExcludedPeers makes full and silent nodes eligible again.
 func (r *replication) retryExcludedPeers() {
 	maps.DeleteFunc(r.peers, func(_ ident.Member, peer peerState) bool { return peer.isExcluded() })
-	r.alarm.FireWithin(offerInterval)
+	r.scheduleOffers()
+}
+
+func (r *replication) scheduleOffers() { r.alarm.FireWithin(r.service.scaleInterval(offerInterval)) }
+
+// listRecipients returns the nodes that get offers, in the order in which they forward chunks. This node has the chunks of an
+// upload first.
+func (r *replication) listRecipients() []ident.Member {
+	recipients := slices.Clone(r.holders)
+	for _, member := range r.prefetchers {
+		if !slices.Contains(r.holders, member) && !r.peers[member].isExcluded() {
+			recipients = append(recipients, member)
+		}
+	}
+	if index := slices.Index(recipients, r.service.env.Self); index > 0 {
+		recipients = slices.Insert(slices.Delete(recipients, index, index+1), 0, r.service.env.Self)
+	}
+	return recipients
 }
 
 func (r *replication) sendOffers() {
 	s := r.service
-	if _, isReferenced := s.references[r.hash]; !isReferenced && len(r.waiters) == 0 {
+	if _, isReferenced := s.references[r.hash]; !isReferenced && len(r.waiters) == 0 && !r.isRequested {
 		delete(s.replications, r.hash)
 		return
 	}
 	r.holders = r.chooseHolders()
+	recipients := r.listRecipients()
 	// A former holder may delete its copy.
 	maps.DeleteFunc(r.peers, func(member ident.Member, peer peerState) bool {
-		return !peer.isExcluded() && !slices.Contains(r.holders, member)
+		return !peer.isExcluded() && !slices.Contains(recipients, member)
 	})
-	offer := &artifactpb.Envelope{Hash: r.hash, Body: &artifactpb.Envelope_OfferedBytes{OfferedBytes: s.copies[r.hash].sizeBytes}}
-	for _, holder := range r.holders {
-		if r.isUnconfirmed(holder) {
-			if !s.isLinkBusy(holder.Name) {
-				r.peers[holder] = peerState{unansweredCount: r.peers[holder].unansweredCount + 1}
-			}
-			s.sendMessage(holder.Name, offer)
-			r.alarm.FireWithin(offerInterval)
-		}
+	recipients = slices.DeleteFunc(recipients, func(member ident.Member) bool { return !r.isUnconfirmed(member) })
+	for index, recipient := range recipients {
+		r.sendOffer(recipient, recipients[max(0, index-maxPredecessorCount):index])
+		r.scheduleOffers()
 	}
-	if !r.alarm.IsPending() {
+	if !slices.ContainsFunc(r.holders, r.isUnconfirmed) {
 		r.notifyWaiters()
 	} else if len(r.holders) == holderCount && r.hasSilentPeer() && !s.control.IsConnected() {
 		// Trying each unreachable member in turn would take minutes.
@@ -107,10 +148,31 @@ func (r *replication) sendOffers() {
 	}
 }
 
+func (r *replication) sendOffer(recipient ident.Member, predecessors []ident.Member) {
+	s, peer := r.service, r.peers[recipient]
+	if peer.skipCount > 0 {
+		peer.skipCount--
+	} else {
+		if !s.isLinkBusy(recipient.Name) {
+			peer.unansweredCount++
+		}
+		offer := &artifactpb.Envelope{Hash: r.hash, Body: &artifactpb.Envelope_OfferedBytes{OfferedBytes: r.sizeBytes}}
+		if chunktree.IsID(r.hash) {
+			offer.Holders, offer.Predecessors = listNames(r.holders), listNames(predecessors)
+			slices.Reverse(offer.Predecessors)
+		}
+		// A copy would only queue behind the last offer. The held bytes may be those of other messages, so every fourth is sent.
+		if peer.intervalCount++; peer.intervalCount%4 == 1 || !s.env.Network.MeasureDelivery(recipient.Name).IsHolding(platform.ClassData) {
+			s.sendMessage(recipient.Name, offer)
+		}
+	}
+	r.peers[recipient] = peer
+}
+
 // isLinkBusy reports whether a transfer in progress may delay an offer to the named node, or its answer.
 func (s *Service) isLinkBusy(name string) bool {
 	data, bulk := s.env.Network.MeasureProgress(name, platform.ClassData), s.env.Network.MeasureProgress(name, platform.ClassBulk)
-	return min(data.SendIdleTime, data.ReceiveIdleTime, bulk.SendIdleTime) < responseTimeout
+	return min(data.SendIdleTime, data.ReceiveIdleTime, bulk.SendIdleTime) < s.scaleInterval(responseTimeout)
 }
 
 func (r *replication) hasSilentPeer() bool {
@@ -123,25 +185,54 @@ func (r *replication) hasSilentPeer() bool {
 }
 
 func (r *replication) isUnconfirmed(holder ident.Member) bool {
-	return r.peers[holder].status != artifactpb.Status_STATUS_STORED
+	return r.peers[holder].answer.GetStatus() != artifactpb.Status_STATUS_STORED
 }
 
-func (r *replication) handleStatus(from ident.Member, status artifactpb.Status) {
-	if slices.Contains(r.holders, from) && r.isUnconfirmed(from) {
-		r.peers[from] = peerState{status: status}
-		if !slices.ContainsFunc(r.holders, r.isUnconfirmed) {
-			r.alarm.Reset(0)
-		}
+func (r *replication) handleStatus(from ident.Member, answer *artifactpb.Envelope) {
+	if !slices.Contains(r.holders, from) && !slices.Contains(r.prefetchers, from) || !r.isUnconfirmed(from) {
+		return
 	}
+	s, peer := r.service, peerState{answer: answer, failureCount: r.peers[from].failureCount}
+	switch status := answer.GetStatus(); {
+	case status == artifactpb.Status_STATUS_UNAVAILABLE && s.copies[r.hash] == nil && s.uploads[r.hash] == nil:
+		r.finishWaiters(newMissingError(r.hash))
+	case status == artifactpb.Status_STATUS_UNAVAILABLE:
+		peer.failureCount++
+	case status == artifactpb.Status_STATUS_DOWNLOADING && r.isRequested:
+		peer.skipCount = uploadSkipCount
+	case status == artifactpb.Status_STATUS_DOWNLOADING && chunktree.IsID(r.hash):
+		peer.skipCount = backgroundSkipCount
+	}
+	r.peers[from] = peer
+	if len(r.waiters) > 0 && !slices.ContainsFunc(r.holders, r.isUnconfirmed) {
+		r.alarm.Reset(0)
+	}
+}
+
+func newMissingError(hash string) error {
+	return errcode.New(errcode.DataUnavailable, "no reachable node has artifact %s; upload it with `furrow pipeline update`", hash)
 }
 
 func (r *replication) notifyWaiters() {
 	var err error
 	if len(r.holders) < holderCount {
-		err = errcode.New(errcode.InsufficientReplicas, "artifact %s is stored on %d nodes, expected %d; the others are unreachable or full",
-			r.hash, len(r.holders), holderCount)
+		err = errcode.New(errcode.InsufficientReplicas, "artifact %s is stored on %d nodes, expected %d; the others are unreachable or full%s",
+			r.hash, len(r.holders), holderCount, r.describeFullPeers())
 	}
 	r.finishWaiters(err)
+}
+
+func (r *replication) describeFullPeers() string {
+	fullCount := 0
+	for _, peer := range r.peers {
+		if peer.answer.GetStatus() == artifactpb.Status_STATUS_DISK_FULL {
+			fullCount++
+		}
+	}
+	if fullCount == 0 {
+		return ""
+	}
+	return fmt.Sprintf(": %d have no space for its %s; raise their `disk-limit`", fullCount, humanize.IBytes(uint64(r.sizeBytes)))
 }
 
 func (r *replication) finishWaiters(err error) {

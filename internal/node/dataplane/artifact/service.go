@@ -1,8 +1,10 @@
-// Package artifact distributes the code archives of stages. It treats them as bytes named by their SHA-256.
+// Package artifact distributes the files of stages. An artifact is a chunk tree, whose chunks package chunkstore stores and
+// transfers (tree.go, upload.go), or one compressed archive that is named by its SHA-256 (blob.go, download.go). Only the latter
+// exists before protocol version 4.
 //
-// An archive that a pipeline references is stored on three holders, which every node computes from its view, and on the
+// An artifact that a pipeline references is stored on three holders, which every node computes from its view, and on the
 // owners and standbys of the tasks that run it. Each node with a copy offers it to the holders (replication.go). A node
-// that lacks a copy pulls it (download.go), and a node that no longer needs one deletes it (collect.go).
+// that lacks a copy downloads it, and a node that no longer needs one deletes it (collect.go).
 package artifact
 
 import (
@@ -11,9 +13,11 @@ import (
 	"time"
 
 	"furrow.example/furrow/internal/model/archive"
+	"furrow.example/furrow/internal/model/chunktree"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/artifact/artifactpb"
+	"furrow.example/furrow/internal/node/dataplane/chunkstore"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -37,8 +41,18 @@ type Service struct {
 	replications map[string]*replication
 	// suspendedDownloads have lost all sources. The next attempt continues from their chunks.
 	suspendedDownloads map[string]*download
-	// references maps each referenced hash to a pipeline that references it.
-	references map[string]ident.PipelineID
+
+	chunks *chunkstore.Store
+	// partials holds the trees that are not in copies, with or without a running download.
+	partials      map[string]*localCopy
+	treeDownloads map[string]*treeDownload
+	failures      map[string]failure
+	uploads       map[string]*upload
+	// requestedReplications are not in replications.
+	requestedReplications []*replication
+
+	// references maps each referenced hash to the pipeline with the lowest name that references it.
+	references map[string]reference
 	// isNeeded holds the hashes of the tasks of which this node is the owner or the standby.
 	isNeeded        map[string]bool
 	hasNewPipelines bool
@@ -46,16 +60,32 @@ type Service struct {
 	collectAlarm    *platform.Alarm
 }
 
-// New loads the stored archives and starts the service.
+type reference struct {
+	id   ident.PipelineID
+	name string
+}
+
+// New loads the stored artifacts and starts the service.
 func New(env platform.Env, control Control) *Service {
 	s := &Service{
 		env: env, control: control, copies: map[string]*localCopy{}, downloads: map[string]*download{}, replications: map[string]*replication{},
-		suspendedDownloads: map[string]*download{},
+		suspendedDownloads: map[string]*download{}, partials: map[string]*localCopy{}, treeDownloads: map[string]*treeDownload{},
+		failures: map[string]failure{}, uploads: map[string]*upload{},
 	}
+	s.chunks = chunkstore.New(env, chunkstore.Config{
+		ListPeers: s.listTreePeers, HasCapacity: func(byteCount int64) bool { return hasCapacity(env.Store, byteCount) }, OnDamage: s.repairTree,
+	})
 	s.reconcileAlarm = platform.NewAlarm(env.Clock, s.reconcileArtifacts)
 	s.collectAlarm = platform.NewAlarm(env.Clock, s.collectCopies)
 	for _, loaded := range loadCopies(env.Store) {
-		s.copies[loaded.hash] = loaded
+		if root, isTree := chunktree.ParseID(loaded.hash); isTree {
+			s.chunks.Retain(root, loaded.sizeBytes, !loaded.isPartial)
+		}
+		if loaded.isPartial {
+			s.partials[loaded.hash] = loaded
+		} else {
+			s.copies[loaded.hash] = loaded
+		}
 		s.collectAlarm.FireWithin(collectionInterval)
 	}
 	platform.HandleMessages(env, platform.ServiceArtifact, s.handleEnvelope)
@@ -64,7 +94,19 @@ func New(env platform.Env, control Control) *Service {
 	return s
 }
 
-// Upload stores content, whose SHA-256 the caller has computed as hash, and then acts as Replicate.
+func (s *Service) scaleInterval(base time.Duration) time.Duration {
+	return s.env.Network.TimeScale().ScaleInterval(base)
+}
+
+func (s *Service) addCopy(complete blob) {
+	s.copies[complete.hash] = &localCopy{blob: complete}
+	s.copies[complete.hash].writeManifest()
+	s.env.Logger.Info("artifact stored", "hash", complete.hash, "bytes", complete.sizeBytes)
+	s.collectAlarm.FireWithin(collectionInterval)
+	s.reconcileAlarm.FireWithin(reconcileDelay)
+}
+
+// Upload stores the compressed archive content, whose SHA-256 the caller has computed as hash, and then acts as Replicate.
 func (s *Service) Upload(hash string, content []byte, done func(error)) {
 	s.Replicate(hash, done)
 	if current := s.downloads[hash]; current != nil {
@@ -72,7 +114,7 @@ func (s *Service) Upload(hash string, content []byte, done func(error)) {
 	}
 }
 
-// Replicate calls done when three nodes have fsynced the archive and restarted its RetentionPeriod.
+// Replicate calls done when three nodes have fsynced the compressed archive and restarted its RetentionPeriod.
 func (s *Service) Replicate(hash string, done func(error)) {
 	s.Fetch(hash, func(err error) {
 		if err != nil {
@@ -83,19 +125,27 @@ func (s *Service) Replicate(hash string, done func(error)) {
 	})
 }
 
-// Fetch calls done, possibly at once, when this node has the archive. The errors are DATA_UNAVAILABLE if no reachable
-// node has it, and BACKPRESSURE if the disk is full. hash must be a hexadecimal SHA-256.
-func (s *Service) Fetch(hash string, done func(error)) {
+// Fetch calls done, possibly at once, when this node has the artifact, unless cancel is called first. The errors are
+// DATA_UNAVAILABLE if no reachable node has it, and BACKPRESSURE if the disk is full. hash must be valid in a StageSpec.
+func (s *Service) Fetch(hash string, done func(error)) (cancel func()) {
 	if existing := s.copies[hash]; existing != nil {
 		existing.setUnusedCount(0)
 		done(nil)
-		return
+		return func() {}
 	}
-	current := s.getDownload(hash)
-	current.waiters = append(current.waiters, done)
+	if root, isTree := chunktree.ParseID(hash); isTree {
+		return s.fetchTree(root, done)
+	}
+	current, isCanceled := s.getDownload(hash), false
+	current.waiters = append(current.waiters, func(err error) {
+		if !isCanceled {
+			done(err)
+		}
+	})
+	return func() { isCanceled = true }
 }
 
-// ReadChunk returns a part of a local archive, which the caller must not modify. Indexes count from 1. It returns nil
+// ReadChunk returns a part of a compressed archive, which the caller must not modify. Indexes count from 1. It returns nil
 // after the last chunk, or if this node has no copy.
 func (s *Service) ReadChunk(hash string, index uint64) []byte {
 	if existing := s.copies[hash]; existing != nil {
@@ -126,22 +176,26 @@ func (s *Service) hasRetiredCode(id ident.TaskID) bool {
 func (s *Service) reconcileArtifacts() {
 	state := s.control.State()
 	if s.hasNewPipelines {
-		s.hasNewPipelines, s.references = false, map[string]ident.PipelineID{}
+		s.hasNewPipelines, s.references = false, map[string]reference{}
 		for _, pipeline := range state.Pipelines() {
 			for _, hash := range listReferencedHashes(state, pipeline) {
-				s.references[hash] = pipeline.ID
+				if known, found := s.references[hash]; !found || pipeline.Spec.GetName() < known.name {
+					s.references[hash] = reference{id: pipeline.ID, name: pipeline.Spec.GetName()}
+				}
 			}
 		}
 	}
 	s.isNeeded = map[string]bool{}
 	for _, task := range slices.Concat(state.TasksOwnedBy(s.env.Self.Name), state.TasksWithEitherStandby(s.env.Self.Name)) {
-		for _, hash := range listTaskHashes(state, task) {
+		for _, hash := range listTaskHashes(state, task, s.env.Self.Name) {
 			s.isNeeded[hash] = true
 		}
 	}
 	for _, hash := range slices.Sorted(maps.Keys(s.references)) {
-		if s.copies[hash] != nil {
-			s.getReplication(hash).alarm.FireWithin(offerInterval)
+		if root, isTree := chunktree.ParseID(hash); s.copies[hash] != nil {
+			s.getReplication(hash).scheduleOffers()
+		} else if isTree {
+			s.prefetchTree(root)
 		} else if s.isNeeded[hash] {
 			s.getDownload(hash)
 		}
@@ -150,7 +204,10 @@ func (s *Service) reconcileArtifacts() {
 
 func (s *Service) handleEnvelope(from ident.Member, envelope *artifactpb.Envelope) {
 	hash := envelope.GetHash()
-	if !hashPattern.MatchString(hash) {
+	if root, isTree := chunktree.ParseID(hash); isTree {
+		s.handleTreeEnvelope(from, root, envelope)
+		return
+	} else if !hashPattern.MatchString(hash) {
 		return
 	}
 	switch body := envelope.GetBody().(type) {
@@ -168,7 +225,7 @@ func (s *Service) handleEnvelope(from ident.Member, envelope *artifactpb.Envelop
 		}
 	case *artifactpb.Envelope_Status:
 		if current := s.replications[hash]; current != nil {
-			current.handleStatus(from, body.Status)
+			current.handleStatus(from, envelope)
 		}
 	case *artifactpb.Envelope_ChunkRequest:
 		s.sendChunk(from.Name, hash, body.ChunkRequest)

@@ -102,11 +102,11 @@ func (s *Supervisor) haltAsUnplaced() {
 // code first takes its checkpoint, so that the next owner need not run it.
 func (s *Supervisor) checkConstraints() bool {
 	stage := s.Env.GetStage()
-	if len(stage.GetConstraints()) == 0 {
+	if len(stage.GetConstraints())+len(stage.GetArtifacts()) == 0 {
 		return true
 	}
 	node, found := s.Env.Control.State().Node(s.Env.Self.Name)
-	if !found || node.HasLabels(stage.GetConstraints()) || s.instance != nil && !spec.HasSameCode(s.instance.Stage, stage) {
+	if !found || node.MeetsConstraints(stage) || s.instance != nil && !spec.HasSameCode(s.instance.Stage, stage) {
 		return true
 	}
 	s.haltAsUnplaced()

@@ -50,6 +50,9 @@ func ComputeChecksum(stage *furrowv1.StageSpec) uint32 {
 		settings = append(settings, quote(name)+":"+quote(stage.Config[name]))
 	}
 	formatted := quote(stage.GetHandler()) + "[" + strings.Join(arguments, " ") + "]" + quote(stage.GetArtifact()) + "map[" + strings.Join(settings, " ") + "]"
+	for _, entry := range stage.GetArtifacts() {
+		formatted += quote(entry.GetHash()) + quote(entry.GetMount()) + quote(entry.GetArch())
+	}
 	return max(1, crc32.ChecksumIEEE([]byte(formatted)))
 }
 

@@ -64,6 +64,8 @@ func assessTask(subject Subject, status TaskStatus) *furrowv1.Health {
 		health = subject.AssessUnowned(status.Reason)
 	case state == taskstatus.Paused:
 		return subject.AssessPaused()
+	case status.isAwaitingArtifacts:
+		health = subject.newHealth(Late, status.Reason, "wait for the download; "+showStatus+" shows its progress")
 	case idleTime >= toleratedDelay:
 		cause := strings.TrimSuffix(fmt.Sprintf("no message has completed for %s; %s", FormatDuration(idleTime), status.Reason), "; ")
 		health = subject.newHealth(Stalled, cause, "read "+showLogs+"; restart the task with "+subject.formatTaskCommand("move"))

@@ -33,6 +33,7 @@ type TaskStatus struct {
 
 	inputDelay          delay
 	hasRecentDeadLetter bool
+	isAwaitingArtifacts bool
 	// hasOwnDeadLetter means that a sample of this epoch has seen a new dead letter.
 	hasOwnDeadLetter bool
 }
@@ -40,6 +41,9 @@ type TaskStatus struct {
 // Monitor samples the counts of this node's tasks, so that the message path measures nothing. Its measurements of a
 // task start anew with each epoch.
 type Monitor struct {
+	// DescribeDownloads, if not nil, is artifact.Service.DescribeDownloads.
+	DescribeDownloads func(stage *furrowv1.StageSpec) string
+
 	clock     platform.Clock
 	state     *controlstate.State
 	runner    Runner
@@ -88,6 +92,11 @@ func (m *Monitor) ListStatuses() (statuses []TaskStatus) {
 		for _, consumer := range current.Consumers {
 			key, counts := countConsumed(consumer)
 			status.ConsumerLags = append(status.ConsumerLags, history.consumers[key].measureDelay(now, counts).lag)
+		}
+		if current.State == taskstatus.Recovering && current.Cause == taskstatus.CauseOther && m.DescribeDownloads != nil {
+			if progress := m.DescribeDownloads(pipeline.GetTaskStage(current.Task)); progress != "" {
+				status.Reason, status.isAwaitingArtifacts = progress, true
+			}
 		}
 		status.Health = assessTask(Subject{Record: pipeline, Task: current.Task}, status)
 		statuses = append(statuses, status)

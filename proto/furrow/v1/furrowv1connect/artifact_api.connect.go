@@ -36,12 +36,24 @@ const (
 	// ArtifactServiceUploadArtifactProcedure is the fully-qualified name of the ArtifactService's
 	// UploadArtifact RPC.
 	ArtifactServiceUploadArtifactProcedure = "/furrow.v1.ArtifactService/UploadArtifact"
+	// ArtifactServicePollUploadProcedure is the fully-qualified name of the ArtifactService's
+	// PollUpload RPC.
+	ArtifactServicePollUploadProcedure = "/furrow.v1.ArtifactService/PollUpload"
+	// ArtifactServicePutChunksProcedure is the fully-qualified name of the ArtifactService's PutChunks
+	// RPC.
+	ArtifactServicePutChunksProcedure = "/furrow.v1.ArtifactService/PutChunks"
 )
 
 // ArtifactServiceClient is a client for the furrow.v1.ArtifactService service.
 type ArtifactServiceClient interface {
 	// UploadArtifact returns when the archive is fsynced on three nodes. It is idempotent.
 	UploadArtifact(context.Context, *connect.Request[v1.UploadArtifactRequest]) (*connect.Response[v1.UploadArtifactResponse], error)
+	// PollUpload runs the upload of an artifact that is a chunk tree (chunk_tree.proto). It returns when the cluster requests
+	// further chunks or the upload has ended, and otherwise within a few seconds. The caller passes the requested chunks to
+	// PutChunks on the same node, and polls again meanwhile. It fails with CONFLICT before protocol version 4.
+	PollUpload(context.Context, *connect.Request[v1.PollUploadRequest]) (*connect.Response[v1.PollUploadResponse], error)
+	// PutChunks supplies chunks that PollUpload has requested. It ignores any other.
+	PutChunks(context.Context, *connect.Request[v1.PutChunksRequest]) (*connect.Response[v1.PutChunksResponse], error)
 }
 
 // NewArtifactServiceClient constructs a client for the furrow.v1.ArtifactService service. By
@@ -61,12 +73,26 @@ func NewArtifactServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(artifactServiceMethods.ByName("UploadArtifact")),
 			connect.WithClientOptions(opts...),
 		),
+		pollUpload: connect.NewClient[v1.PollUploadRequest, v1.PollUploadResponse](
+			httpClient,
+			baseURL+ArtifactServicePollUploadProcedure,
+			connect.WithSchema(artifactServiceMethods.ByName("PollUpload")),
+			connect.WithClientOptions(opts...),
+		),
+		putChunks: connect.NewClient[v1.PutChunksRequest, v1.PutChunksResponse](
+			httpClient,
+			baseURL+ArtifactServicePutChunksProcedure,
+			connect.WithSchema(artifactServiceMethods.ByName("PutChunks")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // artifactServiceClient implements ArtifactServiceClient.
 type artifactServiceClient struct {
 	uploadArtifact *connect.Client[v1.UploadArtifactRequest, v1.UploadArtifactResponse]
+	pollUpload     *connect.Client[v1.PollUploadRequest, v1.PollUploadResponse]
+	putChunks      *connect.Client[v1.PutChunksRequest, v1.PutChunksResponse]
 }
 
 // UploadArtifact calls furrow.v1.ArtifactService.UploadArtifact.
@@ -74,10 +100,26 @@ func (c *artifactServiceClient) UploadArtifact(ctx context.Context, req *connect
 	return c.uploadArtifact.CallUnary(ctx, req)
 }
 
+// PollUpload calls furrow.v1.ArtifactService.PollUpload.
+func (c *artifactServiceClient) PollUpload(ctx context.Context, req *connect.Request[v1.PollUploadRequest]) (*connect.Response[v1.PollUploadResponse], error) {
+	return c.pollUpload.CallUnary(ctx, req)
+}
+
+// PutChunks calls furrow.v1.ArtifactService.PutChunks.
+func (c *artifactServiceClient) PutChunks(ctx context.Context, req *connect.Request[v1.PutChunksRequest]) (*connect.Response[v1.PutChunksResponse], error) {
+	return c.putChunks.CallUnary(ctx, req)
+}
+
 // ArtifactServiceHandler is an implementation of the furrow.v1.ArtifactService service.
 type ArtifactServiceHandler interface {
 	// UploadArtifact returns when the archive is fsynced on three nodes. It is idempotent.
 	UploadArtifact(context.Context, *connect.Request[v1.UploadArtifactRequest]) (*connect.Response[v1.UploadArtifactResponse], error)
+	// PollUpload runs the upload of an artifact that is a chunk tree (chunk_tree.proto). It returns when the cluster requests
+	// further chunks or the upload has ended, and otherwise within a few seconds. The caller passes the requested chunks to
+	// PutChunks on the same node, and polls again meanwhile. It fails with CONFLICT before protocol version 4.
+	PollUpload(context.Context, *connect.Request[v1.PollUploadRequest]) (*connect.Response[v1.PollUploadResponse], error)
+	// PutChunks supplies chunks that PollUpload has requested. It ignores any other.
+	PutChunks(context.Context, *connect.Request[v1.PutChunksRequest]) (*connect.Response[v1.PutChunksResponse], error)
 }
 
 // NewArtifactServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -93,10 +135,26 @@ func NewArtifactServiceHandler(svc ArtifactServiceHandler, opts ...connect.Handl
 		connect.WithSchema(artifactServiceMethods.ByName("UploadArtifact")),
 		connect.WithHandlerOptions(opts...),
 	)
+	artifactServicePollUploadHandler := connect.NewUnaryHandler(
+		ArtifactServicePollUploadProcedure,
+		svc.PollUpload,
+		connect.WithSchema(artifactServiceMethods.ByName("PollUpload")),
+		connect.WithHandlerOptions(opts...),
+	)
+	artifactServicePutChunksHandler := connect.NewUnaryHandler(
+		ArtifactServicePutChunksProcedure,
+		svc.PutChunks,
+		connect.WithSchema(artifactServiceMethods.ByName("PutChunks")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/furrow.v1.ArtifactService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ArtifactServiceUploadArtifactProcedure:
 			artifactServiceUploadArtifactHandler.ServeHTTP(w, r)
+		case ArtifactServicePollUploadProcedure:
+			artifactServicePollUploadHandler.ServeHTTP(w, r)
+		case ArtifactServicePutChunksProcedure:
+			artifactServicePutChunksHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -108,4 +166,12 @@ type UnimplementedArtifactServiceHandler struct{}
 
 func (UnimplementedArtifactServiceHandler) UploadArtifact(context.Context, *connect.Request[v1.UploadArtifactRequest]) (*connect.Response[v1.UploadArtifactResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("furrow.v1.ArtifactService.UploadArtifact is not implemented"))
+}
+
+func (UnimplementedArtifactServiceHandler) PollUpload(context.Context, *connect.Request[v1.PollUploadRequest]) (*connect.Response[v1.PollUploadResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("furrow.v1.ArtifactService.PollUpload is not implemented"))
+}
+
+func (UnimplementedArtifactServiceHandler) PutChunks(context.Context, *connect.Request[v1.PutChunksRequest]) (*connect.Response[v1.PutChunksResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("furrow.v1.ArtifactService.PutChunks is not implemented"))
 }

@@ -30,21 +30,25 @@ const (
 	// The sender has verified and fsynced the archive, and has restarted its retention period.
 	Status_STATUS_STORED    Status = 2
 	Status_STATUS_DISK_FULL Status = 3
+	// The sender has found no node that can supply the tree.
+	Status_STATUS_UNAVAILABLE Status = 200
 )
 
 // Enum value maps for Status.
 var (
 	Status_name = map[int32]string{
-		0: "STATUS_UNSPECIFIED",
-		1: "STATUS_DOWNLOADING",
-		2: "STATUS_STORED",
-		3: "STATUS_DISK_FULL",
+		0:   "STATUS_UNSPECIFIED",
+		1:   "STATUS_DOWNLOADING",
+		2:   "STATUS_STORED",
+		3:   "STATUS_DISK_FULL",
+		200: "STATUS_UNAVAILABLE",
 	}
 	Status_value = map[string]int32{
 		"STATUS_UNSPECIFIED": 0,
 		"STATUS_DOWNLOADING": 1,
 		"STATUS_STORED":      2,
 		"STATUS_DISK_FULL":   3,
+		"STATUS_UNAVAILABLE": 200,
 	}
 )
 
@@ -78,7 +82,7 @@ func (Status) EnumDescriptor() ([]byte, []int) {
 // Envelope is every message of the artifact service.
 type Envelope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The SHA-256 of the archive, in hexadecimal.
+	// The SHA-256 of the archive, in hexadecimal. From protocol version 4, offers and their answers may instead name a chunk tree.
 	Hash string `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
@@ -88,7 +92,16 @@ type Envelope struct {
 	//	*Envelope_Status
 	//	*Envelope_ChunkRequest
 	//	*Envelope_Chunk
-	Body          isEnvelope_Body `protobuf_oneof:"body"`
+	Body isEnvelope_Body `protobuf_oneof:"body"`
+	// With offered_bytes of a tree, which may be 0: its holders, and the recipients of the offer that forward their chunks to the
+	// receiver, the closest first.
+	Holders      []string `protobuf:"bytes,200,rep,name=holders,proto3" json:"holders,omitempty"`
+	Predecessors []string `protobuf:"bytes,204,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
+	// With STATUS_DOWNLOADING of a tree: what the sender lacks, before compression. It is absent until that is known.
+	MissingBytes *int64 `protobuf:"varint,201,opt,name=missing_bytes,json=missingBytes,proto3,oneof" json:"missing_bytes,omitempty"`
+	// With STATUS_STORED of a tree: its estimated size in the store, and its size as files.
+	StoredBytes   int64 `protobuf:"varint,202,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	UnpackedBytes int64 `protobuf:"varint,203,opt,name=unpacked_bytes,json=unpackedBytes,proto3" json:"unpacked_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,6 +204,41 @@ func (x *Envelope) GetChunk() *Chunk {
 	return nil
 }
 
+func (x *Envelope) GetHolders() []string {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+func (x *Envelope) GetPredecessors() []string {
+	if x != nil {
+		return x.Predecessors
+	}
+	return nil
+}
+
+func (x *Envelope) GetMissingBytes() int64 {
+	if x != nil && x.MissingBytes != nil {
+		return *x.MissingBytes
+	}
+	return 0
+}
+
+func (x *Envelope) GetStoredBytes() int64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *Envelope) GetUnpackedBytes() int64 {
+	if x != nil {
+		return x.UnpackedBytes
+	}
+	return 0
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -288,13 +336,16 @@ func (x *Chunk) GetData() []byte {
 	return nil
 }
 
-// Manifest is the stored record that marks the chunks of an archive as complete and verified.
+// Manifest is the stored record that marks the chunks of an archive as complete and verified. That of a tree also
+// retains its chunks in the chunk store.
 type Manifest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Hash      string                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
 	SizeBytes int64                  `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// The number of consecutive collections that found no use for the archive.
-	UnusedCount   uint32 `protobuf:"varint,3,opt,name=unused_count,json=unusedCount,proto3" json:"unused_count,omitempty"`
+	UnusedCount uint32 `protobuf:"varint,3,opt,name=unused_count,json=unusedCount,proto3" json:"unused_count,omitempty"`
+	// The download of the tree has not finished.
+	IsPartial     bool `protobuf:"varint,200,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,11 +401,18 @@ func (x *Manifest) GetUnusedCount() uint32 {
 	return 0
 }
 
+func (x *Manifest) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
+}
+
 var File_furrow_artifact_v1_artifact_proto protoreflect.FileDescriptor
 
 const file_furrow_artifact_v1_artifact_proto_rawDesc = "" +
 	"\n" +
-	"!furrow/artifact/v1/artifact.proto\x12\x12furrow.artifact.v1\"\xa0\x02\n" +
+	"!furrow/artifact/v1/artifact.proto\x12\x12furrow.artifact.v1\"\xe9\x03\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\tR\x04hash\x12\x16\n" +
 	"\x05query\x18\x02 \x01(\bH\x00R\x05query\x12)\n" +
@@ -362,21 +420,30 @@ const file_furrow_artifact_v1_artifact_proto_rawDesc = "" +
 	"\roffered_bytes\x18\x04 \x01(\x03H\x00R\fofferedBytes\x124\n" +
 	"\x06status\x18\x05 \x01(\x0e2\x1a.furrow.artifact.v1.StatusH\x00R\x06status\x12%\n" +
 	"\rchunk_request\x18\x06 \x01(\x04H\x00R\fchunkRequest\x121\n" +
-	"\x05chunk\x18\a \x01(\v2\x19.furrow.artifact.v1.ChunkH\x00R\x05chunkB\x06\n" +
-	"\x04body\"1\n" +
+	"\x05chunk\x18\a \x01(\v2\x19.furrow.artifact.v1.ChunkH\x00R\x05chunk\x12\x19\n" +
+	"\aholders\x18\xc8\x01 \x03(\tR\aholders\x12#\n" +
+	"\fpredecessors\x18\xcc\x01 \x03(\tR\fpredecessors\x12)\n" +
+	"\rmissing_bytes\x18\xc9\x01 \x01(\x03H\x01R\fmissingBytes\x88\x01\x01\x12\"\n" +
+	"\fstored_bytes\x18\xca\x01 \x01(\x03R\vstoredBytes\x12&\n" +
+	"\x0eunpacked_bytes\x18\xcb\x01 \x01(\x03R\runpackedBytesB\x06\n" +
+	"\x04bodyB\x10\n" +
+	"\x0e_missing_bytes\"1\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"`\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x80\x01\n" +
 	"\bManifest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\tR\x04hash\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x03R\tsizeBytes\x12!\n" +
-	"\funused_count\x18\x03 \x01(\rR\vunusedCount*a\n" +
+	"\funused_count\x18\x03 \x01(\rR\vunusedCount\x12\x1e\n" +
+	"\n" +
+	"is_partial\x18\xc8\x01 \x01(\bR\tisPartial*z\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12STATUS_DOWNLOADING\x10\x01\x12\x11\n" +
 	"\rSTATUS_STORED\x10\x02\x12\x14\n" +
-	"\x10STATUS_DISK_FULL\x10\x03BCZAfurrow.example/furrow/internal/node/dataplane/artifact/artifactpbb\x06proto3"
+	"\x10STATUS_DISK_FULL\x10\x03\x12\x17\n" +
+	"\x12STATUS_UNAVAILABLE\x10\xc8\x01BCZAfurrow.example/furrow/internal/node/dataplane/artifact/artifactpbb\x06proto3"
 
 var (
 	file_furrow_artifact_v1_artifact_proto_rawDescOnce sync.Once

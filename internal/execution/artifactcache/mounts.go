@@ -1,0 +1,147 @@
+package artifactcache
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"furrow.example/furrow/internal/model/spec"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+// PrepareWorkingDirectory is PrepareDirectory for the artifacts of a stage, each at its mount. The files are hard links to
+// those of the single artifacts, so that an update unpacks only the artifacts that it changes.
+func (c *Cache) PrepareWorkingDirectory(ctx context.Context, artifacts []*furrowv1.ArtifactSpec) (string, error) {
+	if len(artifacts) == 1 && artifacts[0].GetMount() == spec.TopMount {
+		return c.PrepareDirectory(ctx, artifacts[0].GetHash())
+	}
+	var key strings.Builder
+	for _, artifact := range artifacts {
+		fmt.Fprintf(&key, "%q%q", artifact.GetHash(), artifact.GetMount())
+	}
+	return c.useEntry(ctx, key.String(), func(target *entry) error { return c.combineArtifacts(ctx, artifacts, target) })
+}
+
+func (c *Cache) combineArtifacts(ctx context.Context, artifacts []*furrowv1.ArtifactSpec, target *entry) error {
+	parts := make([]*entry, len(artifacts))
+	target.release = func() {
+		for _, part := range parts {
+			c.releaseEntry(part)
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for index, artifact := range artifacts {
+		group.Go(func() (err error) {
+			parts[index], err = c.acquireUnmodifiedEntry(ctx, artifact.GetHash())
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if err := c.createDirectory(target, "stage"); err != nil {
+		return err
+	}
+	for index, part := range parts {
+		if err := linkFiles(part, artifacts[index].GetMount(), target.directory); err != nil {
+			return fmt.Errorf("mount element %d of this node's artifacts at %q: %w", index+1, artifacts[index].GetMount(), err)
+		}
+	}
+	return nil
+}
+
+// acquireUnmodifiedEntry unpacks an artifact again if a task has written to one of its files, so that new code does not start
+// with what the old code has left. The caller releases the entry, also after an error.
+func (c *Cache) acquireUnmodifiedEntry(ctx context.Context, hash string) (*entry, error) {
+	isNew := false
+	unpack := func(target *entry) error {
+		isNew = true
+		return c.unpackEntry(ctx, target)
+	}
+	for {
+		part, _, err := c.acquirePreparedEntry(hash, unpack)
+		if err != nil || isNew {
+			return part, err
+		}
+		if err = part.checkUnmodified(); err == nil {
+			return part, nil
+		}
+		c.replaceEntry(part, err)
+		c.releaseEntry(part)
+	}
+}
+
+func (e *entry) checkUnmodified() error {
+	for path := range e.files.iteratePaths {
+		if info, err := os.Lstat(path); err != nil {
+			return err
+		} else if info.Mode().IsRegular() && info.ModTime().After(e.unpackTime) {
+			return fmt.Errorf("file %s was modified", path)
+		}
+	}
+	return nil
+}
+
+// linkFiles adds the files of part to directory. It follows no symbolic link, and replaces nothing.
+func linkFiles(part *entry, mount, directory string) error {
+	parent := directory
+	for name := range strings.SplitSeq(path.Dir(spec.ResolveMount(mount, "entry", part.isFile)), "/") {
+		parent = filepath.Join(parent, name)
+		if err := ensureDirectory(parent); err != nil {
+			return err
+		}
+	}
+	for source := range part.files.iteratePaths {
+		name, isEntry := strings.CutPrefix(source, filepath.Clean(part.directory)+string(filepath.Separator))
+		if !isEntry {
+			continue
+		}
+		if err := linkFile(source, filepath.Join(directory, spec.ResolveMount(mount, name, part.isFile))); err != nil {
+			return err
+		} else if part.isFile { // Any further entry could lie below the first, which may be a symbolic link.
+			break
+		}
+	}
+	return nil
+}
+
+func linkFile(source, destination string) error {
+	info, err := os.Lstat(source)
+	switch {
+	case err != nil:
+	case info.IsDir():
+		err = ensureDirectory(destination)
+	case info.Mode().IsRegular():
+		err = os.Link(source, destination)
+	default:
+		var target string
+		if target, err = os.Readlink(source); err == nil {
+			err = os.Symlink(target, destination)
+		}
+	}
+	if errors.Is(err, fs.ErrExist) {
+		return newCollisionError(destination)
+	}
+	return err
+}
+
+func ensureDirectory(path string) error {
+	if err := os.Mkdir(path, 0o755); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	if info, err := os.Lstat(path); err != nil || info.IsDir() {
+		return err
+	}
+	return newCollisionError(path)
+}
+
+func newCollisionError(path string) error {
+	return fmt.Errorf("%s collides with a file of an earlier artifact", path)
+}

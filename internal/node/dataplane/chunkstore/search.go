@@ -1,0 +1,325 @@
+package chunkstore
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/base/backoff"
+	"furrow.example/furrow/internal/node/dataplane/chunkstore/chunkstorepb"
+	"furrow.example/furrow/internal/platform"
+)
+
+// The durations are those at the base time scale.
+const (
+	// firstBatchSize is the number of peers among which a download chooses, unless none of them can supply the tree.
+	firstBatchSize = 8
+	maxBatchSize   = 96
+	batchInterval  = 500 * time.Millisecond
+	answerTimeout  = 3 * time.Second
+
+	// The time without a chunk after which the peers are queried doubles from minStallTimeout.
+	minStallTimeout = 2 * time.Second
+	maxStallTimeout = 30 * time.Second
+	// After maxStallCount such timeouts, the requests are repeated even if the source seems busy with them.
+	maxStallCount = 3
+
+	// The time between two comparisons of a working source with the others doubles from minReviewInterval.
+	minReviewInterval = 5 * time.Second
+	maxReviewInterval = time.Minute
+	// A peer is far if its round trip exceeds farFactor times that of the nearest by farMargin.
+	farFactor = 3
+	farMargin = 20 * time.Millisecond
+)
+
+// search chooses the source of a download. It queries peers in growing batches when there is none, when the source has
+// stalled, and now and then to find a faster one.
+type search struct {
+	*download
+	env platform.Env
+	// source is "" while there is none. mayWait is Request.may_wait for it.
+	source  string
+	mayWait bool
+	// isExcluded marks the peers that have refused a request or sent a wrong chunk. hasProgressed means that a chunk has
+	// arrived since the exclusions were last cleared.
+	isExcluded    map[string]bool
+	hasProgressed bool
+
+	stallAlarm, reviewAlarm *platform.Alarm
+	stallCount, reviewCount int
+
+	// round is nil unless a query is running.
+	round      *queryRound
+	queryAlarm *platform.Alarm
+}
+
+type queryRound struct {
+	unqueried, unanswered []Peer
+	candidates            []candidate
+	batchSize             int
+	// isOverdue means that the last batch is older than the hedge delay, so its silent peers are no longer awaited.
+	isOverdue bool
+	// isReview means that the source works, and that only the first batch is queried.
+	isReview bool
+	// rankByName is the order of Config.ListPeers.
+	rankByName map[string]int
+}
+
+type candidate struct {
+	Peer
+	*chunkstorepb.Answer
+}
+
+// canSupplyAll reports whether the candidate has all chunks, or will get them without the help of this node.
+func (c candidate) canSupplyAll() bool {
+	return c.GetAvailability() >= chunkstorepb.Availability_AVAILABILITY_FEED || c.IsPredecessor && c.isDownloading()
+}
+
+func (c candidate) isDownloading() bool {
+	return c.GetAvailability() == chunkstorepb.Availability_AVAILABILITY_DOWNLOADING
+}
+
+func newSearch(d *download) *search {
+	s := &search{download: d, env: d.store.env, isExcluded: map[string]bool{}}
+	s.stallAlarm, s.reviewAlarm = platform.NewAlarm(s.env.Clock, s.handleStall), platform.NewAlarm(s.env.Clock, s.reviewSource)
+	s.queryAlarm = platform.NewAlarm(s.env.Clock, s.handleQueryTimeout)
+	return s
+}
+
+func (s *search) scaleInterval(base time.Duration) time.Duration {
+	return s.env.Network.TimeScale().ScaleInterval(base)
+}
+
+func (s *search) stop() {
+	s.replaceSource("")
+	s.reviewAlarm.Stop()
+}
+
+// replaceSource ends any query. The former source may still answer its pending requests, so that none is sent twice.
+func (s *search) replaceSource(name string) {
+	isPending := func(request pendingRequest) bool { return request.source == s.source }
+	if s.source != "" && s.source != name && (name == "" || !slices.ContainsFunc(s.pending, isPending)) {
+		s.store.sendMessage(s.source, s.tree.root, platform.ClassData, &chunkstorepb.Envelope{Body: &chunkstorepb.Envelope_Cancellation{Cancellation: true}})
+	}
+	s.source, s.round = name, nil
+	s.queryAlarm.Stop()
+	s.stallAlarm.Stop()
+}
+
+func (s *search) excludeSource(name string) {
+	if name == s.source {
+		s.isExcluded[name] = true
+		s.replaceSource("")
+		s.alarm.FireWithin(0)
+	} else if s.source != "" {
+		s.sendRequests(s.pending, func(request pendingRequest) bool { return request.source == name })
+	}
+}
+
+func (s *search) expectProgress() {
+	if !s.stallAlarm.IsPending() && len(s.pending) > 0 {
+		s.stallAlarm.Reset(s.scaleInterval(backoff.ComputeDelay(minStallTimeout, maxStallTimeout, s.stallCount)))
+	}
+}
+
+func (s *search) recordProgress() {
+	s.stallCount, s.hasProgressed = 0, true
+	s.stallAlarm.Stop()
+	if s.source == "" {
+		return
+	}
+	if s.expectProgress(); s.round != nil {
+		s.round.isReview = true
+	}
+}
+
+func (s *search) handleStall() {
+	s.stallCount++
+	s.startRound(false)
+}
+
+func (s *search) scheduleReview() {
+	// The jitter keeps all nodes behind a slow one from choosing the same other source.
+	interval := s.scaleInterval(backoff.ComputeDelay(minReviewInterval, maxReviewInterval, s.reviewCount))
+	s.reviewAlarm.Reset(interval/2 + time.Duration(s.env.Random.Int64N(int64(interval))))
+}
+
+func (s *search) reviewSource() {
+	s.reviewCount++
+	s.scheduleReview()
+	if s.source != "" && s.round == nil {
+		s.sendRequests(s.pending, func(request pendingRequest) bool { return request.source != s.source })
+		if s.isLarge() && s.env.Budget.AdmitOptional(platform.WorkRelaySearch) {
+			s.startRound(true)
+		}
+	}
+}
+
+func (s *search) ensureRunning() {
+	if s.round == nil {
+		s.startRound(false)
+	}
+}
+
+func (s *search) startRound(isReview bool) {
+	peers := s.store.config.ListPeers(s.tree.root)
+	if s.store.findFeed(s.tree.root) != nil {
+		peers = slices.Insert(peers, 0, Peer{Name: s.env.Self.Name, IsInSameZone: true})
+	}
+	peers = slices.DeleteFunc(peers, func(peer Peer) bool { return s.isExcluded[peer.Name] })
+	s.round = &queryRound{unqueried: peers, batchSize: firstBatchSize, isReview: isReview, rankByName: map[string]int{}}
+	for index, peer := range peers {
+		s.round.rankByName[peer.Name] = index
+	}
+	if index, found := s.round.rankByName[s.source]; found && index >= firstBatchSize {
+		peers[firstBatchSize-1], peers[index] = peers[index], peers[firstBatchSize-1]
+	}
+	s.queryNextBatch()
+}
+
+func (s *search) queryNextBatch() {
+	r := s.round
+	batch := r.unqueried[:min(r.batchSize, len(r.unqueried))]
+	for _, peer := range batch {
+		s.store.sendMessage(peer.Name, s.tree.root, platform.ClassUrgent, &chunkstorepb.Envelope{Body: &chunkstorepb.Envelope_Query{Query: true}})
+	}
+	r.unanswered, r.unqueried, r.batchSize, r.isOverdue = append(r.unanswered, batch...), r.unqueried[len(batch):], min(2*r.batchSize, maxBatchSize), false
+	s.queryAlarm.Reset(s.env.Network.TimeScale().ComputeHedgeDelay(s.env.Network.RoundTripTime("")))
+	if len(r.unanswered) == 0 { // No peer is left.
+		s.continueRound()
+	}
+}
+
+func (s *search) handleAnswer(from string, answer *chunkstorepb.Answer) {
+	r := s.round
+	if r == nil {
+		return
+	}
+	if index := slices.IndexFunc(r.unanswered, func(peer Peer) bool { return peer.Name == from }); index >= 0 {
+		r.candidates, r.unanswered = append(r.candidates, candidate{r.unanswered[index], answer}), slices.Delete(r.unanswered, index, index+1)
+		if s.tree.storedBytes == 0 {
+			s.tree.storedBytes = answer.GetStoredBytes()
+		}
+		if (r.isOverdue || len(r.unanswered) == 0) && !s.chooseSource() && len(r.unanswered) == 0 {
+			s.continueRound()
+		}
+	}
+}
+
+func (s *search) handleQueryTimeout() {
+	switch r := s.round; {
+	case r.isOverdue:
+		s.continueRound()
+	case s.chooseSource():
+	case len(r.unqueried) > 0:
+		r.isOverdue = true
+		s.queryAlarm.Reset(s.scaleInterval(batchInterval))
+	default:
+		r.isOverdue = true
+		s.queryAlarm.Reset(s.scaleInterval(answerTimeout))
+	}
+}
+
+// continueRound follows a batch without a candidate that can supply all chunks.
+func (s *search) continueRound() {
+	r := s.round
+	partialIndex := slices.IndexFunc(r.candidates, func(c candidate) bool { return c.GetAvailability() != chunkstorepb.Availability_AVAILABILITY_NONE })
+	switch {
+	case r.isReview:
+		s.chooseSource()
+	case len(r.unqueried) > 0 && !s.env.Budget.AdmitRepair(platform.WorkRelaySearch):
+		r.isOverdue = true
+		s.queryAlarm.Reset(s.env.Budget.RetryDelay())
+	case len(r.unqueried) > 0:
+		s.queryNextBatch()
+	case partialIndex >= 0: // Copies that lack different chunks can repair each other.
+		s.useSource(r.candidates[partialIndex], true)
+	case s.hasProgressed && len(s.isExcluded) > 0:
+		s.hasProgressed = false
+		clear(s.isExcluded)
+		s.startRound(false)
+	default:
+		s.finish(errcode.New(errcode.DataUnavailable, "no reachable node has all chunks of %s", s.tree.root.FormatID()))
+	}
+}
+
+// chooseSource ends the round and returns true, unless that has to go on.
+func (s *search) chooseSource() bool {
+	r := s.round
+	usable := slices.DeleteFunc(slices.Clone(r.candidates), func(c candidate) bool {
+		// Nodes whose views differ can wait for each other.
+		return !c.canSupplyAll() || c.Name == s.source && c.isDownloading() && s.stallCount > maxStallCount
+	})
+	s.sortCandidates(usable)
+	switch index := slices.IndexFunc(usable, func(c candidate) bool { return c.Name == s.source }); {
+	case index >= 0 && !s.isMuchBetter(usable[0], usable[index]):
+		current := usable[index]
+		isBusy := current.GetIsSending() || s.env.Network.MeasureUplink().IsBehind()
+		s.useSource(current, !r.isReview && (!isBusy || s.stallCount%maxStallCount == 0))
+	case index < 0 && r.isReview: // The source still sends chunks.
+		s.replaceSource(s.source)
+		s.expectProgress()
+	case len(usable) > 0:
+		s.useSource(usable[0], !r.isReview)
+	default:
+		return false
+	}
+	return true
+}
+
+// isMuchBetter reports whether the download should leave its current source for other.
+func (s *search) isMuchBetter(other, current candidate) bool {
+	return other.Name != current.Name && other.GetReceiverCount() == 0 &&
+		(current.GetReceiverCount() > 0 || s.bytesPerSecond > 0 && other.GetBytesPerSecond() > 2*s.bytesPerSecond)
+}
+
+// sortCandidates puts first an idle source, and then a near one. Among those, a large download follows its predecessor: all
+// nodes that start at once would find the same complete source idle. A small one uses that, and the client comes last.
+func (s *search) sortCandidates(candidates []candidate) {
+	nearestTime := platform.MaxIdleTime
+	for _, c := range candidates {
+		if c.Name != s.env.Self.Name {
+			nearestTime = min(nearestTime, s.env.Network.RoundTripTime(c.Name))
+		}
+	}
+	computeCosts := func(c candidate) []int {
+		roundTripTime, receiverCount := s.env.Network.RoundTripTime(c.Name), int(c.GetReceiverCount())
+		isFar, isFeed := roundTripTime > farFactor*nearestTime+farMargin, c.GetAvailability() == chunkstorepb.Availability_AVAILABILITY_FEED
+		if !s.isLarge() {
+			return []int{countTrue(isFeed) + 2*countTrue(c.isDownloading()), countTrue(isFar), countTrue(!c.IsInSameZone), receiverCount, int(roundTripTime.Milliseconds())}
+		}
+		order := int(roundTripTime.Milliseconds())
+		if c.isDownloading() {
+			order = s.round.rankByName[c.Name]
+		}
+		isSlow := s.round.isReview && c.GetBytesPerSecond() <= 2*s.bytesPerSecond
+		return []int{countTrue(isFeed), receiverCount, countTrue(isSlow), countTrue(isFar), countTrue(!c.IsInSameZone), countTrue(!c.isDownloading()), order}
+	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int {
+		return cmp.Or(slices.Compare(computeCosts(a), computeCosts(b)), s.round.rankByName[a.Name]-s.round.rankByName[b.Name])
+	})
+}
+
+func countTrue(value bool) int {
+	if value {
+		return 1
+	}
+	return 0
+}
+
+// useSource sends the pending requests to chosen if isRepeated.
+func (s *search) useSource(chosen candidate, isRepeated bool) {
+	if chosen.Name != s.source {
+		s.stallCount = 0
+		s.env.Logger.Debug("chunk source chosen", "tree", s.tree.root.FormatID(), "source", chosen.Name, "availability", chosen.GetAvailability())
+	}
+	s.replaceSource(chosen.Name)
+	s.mayWait = chosen.canSupplyAll()
+	s.sendRequests(s.pending, func(pendingRequest) bool { return isRepeated })
+	s.expectProgress()
+	if !s.reviewAlarm.IsPending() {
+		s.scheduleReview()
+	}
+	s.alarm.FireWithin(0)
+}
