@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"sync"
@@ -12,6 +13,8 @@ import (
 
 	"furrow.example/furrow/client"
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/archive"
+	"furrow.example/furrow/internal/model/chunktree"
 	"furrow.example/furrow/internal/model/spec"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
@@ -22,6 +25,8 @@ const (
 	maxConcurrentUploads    = 4
 	// refreshInterval keeps the cluster from deleting an artifact while the others are still being uploaded.
 	refreshInterval = 3 * time.Minute
+	// maxLookupTime keeps a lookup that needs a quorum from delaying the refusal of an update without one.
+	maxLookupTime = 2 * time.Second
 )
 
 // withDefinition is withClient for a command that names a pipeline file. It uploads the file's artifacts first.
@@ -64,7 +69,7 @@ type artifactUpload struct {
 // uploadArtifacts sets the hashes of file.LocalArtifacts, and returns their total size.
 func uploadArtifacts(ctx context.Context, in *invocation, file *spec.File) (sizeBytes int64, err error) {
 	uploads, err := prepareUploads(ctx, in, file)
-	if err != nil || len(uploads) == 0 {
+	if uploads = slices.DeleteFunc(uploads, func(upload *artifactUpload) bool { return upload.keepCompressed(ctx) }); err != nil || len(uploads) == 0 {
 		return 0, err
 	}
 	for _, upload := range uploads {
@@ -125,7 +130,10 @@ func prepareUploads(ctx context.Context, in *invocation, file *spec.File) (uploa
 	defer in.showBar("Reading artifacts", -1, func() int64 { return 0 })()
 	select {
 	case err := <-result:
-		return uploads, err
+		if err != nil {
+			return nil, err
+		}
+		return uploads, nil
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
@@ -137,6 +145,32 @@ func (u *artifactUpload) readChunks() (err error) {
 	}
 	u.missingBytes.Store(u.chunks.SizeBytes())
 	return nil
+}
+
+// keepCompressed reports whether the pipeline already runs the artifact as a compressed archive, and sets that
+// hash. Another would make it new code, and restart its stages.
+func (u *artifactUpload) keepCompressed(ctx context.Context) bool {
+	if u.in.Name() != "update" || slices.ContainsFunc(u.uses, func(use spec.LocalArtifact) bool { return use.Entry != nil }) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, min(u.in.timeout, maxLookupTime))
+	defer cancel()
+	current, _ := u.in.client.GetPipeline(ctx, u.options.Pipeline) // The update reports any error.
+	isCompressed := func(stage *furrowv1.StageSpec) bool {
+		return stage.GetArtifact() != "" && !chunktree.IsID(stage.GetArtifact())
+	}
+	if !slices.ContainsFunc(current.GetSpec().GetStages(), isCompressed) {
+		return false
+	}
+	content, err := archive.Pack(u.path)
+	hash := fmt.Sprintf("%x", sha256.Sum256(content))
+	if err != nil || !slices.ContainsFunc(current.GetSpec().GetStages(), func(stage *furrowv1.StageSpec) bool { return stage.GetArtifact() == hash }) {
+		return false
+	}
+	for _, use := range u.uses {
+		use.SetHash(hash)
+	}
+	return true
 }
 
 // send applies --timeout to the time without progress.

@@ -17,7 +17,7 @@ func RestrictNewPrograms(definition *furrowv1.PipelineSpec, storedStages []*furr
 	restricted := proto.CloneOf(definition)
 	for _, stage := range restricted.Stages {
 		isStored := slices.ContainsFunc(storedStages, func(stored *furrowv1.StageSpec) bool {
-			return stored.MinSubprocessVersion == 0 && stored.Artifact == stage.Artifact && slices.Equal(stored.Command, stage.Command)
+			return stored.MinSubprocessVersion == 0 && hasSameArtifacts(stored, stage) && slices.Equal(stored.Command, stage.Command)
 		})
 		if len(stage.Command) > 0 && !isStored {
 			stage.MinSubprocessVersion = minSubprocessVersion
