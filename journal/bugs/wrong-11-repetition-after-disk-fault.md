@@ -10,8 +10,7 @@
 are held. The ranges of batches are stored, because each comparison must skip the same ones.
 
 **Rejected and failed attempts.** Refusing such producers would stop a camera that merely omits `--append`. Holding every producer
-without the new field would stop the appending clients of 005bf5f. Keeping client positions in the task would be exact, and was
-not built.
+without the new field would stop the appending clients of 005bf5f.
 
 **Cost.** Spool format 2.
 
@@ -68,12 +67,26 @@ without it, a discard during the repetition added 10 (`TestRepetitionOfALostRele
 
 **Cost.** One field in a reply, and one pass over a task's producers for each comparison. After a disk fault, the bound also counts released messages that the disk still knows.
 
-## What remains, and why
+## Client positions in the task
 
-- A client without `mayRepeat`. When it repeats its input, it sends the same sequence numbers, hashes and bytes as an appending camera with equal frames, which the manual
-  promises to upload. The node cannot hold one and upload the other (`TestRepetitionWithoutMayRepeatAfterADiskFaultAddsNoDuplicate`, an expected failure).
-- A lost name whose hash no task has, if it returns after the discard. Nodes of earlier releases neither send nor store hashes.
-- The same for a name that only a client without `isAppending` has used. Its requests equal those of an unnamed run, and the hashes of those would fill all 16,384 values
-  (`TestRepetitionOfALostRunOfAnEarlierClientAddsNoDuplicate`, an expected failure).
-- A lost name of a released spool, if the disk lacks no other upload to the stage. The comparison then finds no fault, and using the hashes without one would hold
-  producers on intact disks (`TestRepetitionOfARunThatWasReleasedToAnotherPipelineAddsNoDuplicate`, an expected failure).
+**Problem.** Three cases remained: a client without `mayRepeat`, a lost name that only such a client had used, and a lost name of a released spool when the comparison found no fault.
+All came from deciding by reports and flags instead of by what the task has. And every repeating producer was held until the report's discard, even with new input.
+
+**Fix.** From protocol 4, each uploaded message carries a 32-bit hash of its producer's name and its number, and the task keeps the highest number of each name. On an intact disk, every
+message that a task lacks has a higher one. So the spool holds any other, unless its producer appends, and needs no discovered fault for that. Positions are per partition, so
+an upload that was cut short is continued exactly. The decision is written into the batch before its upload, because the next comparison must leave out the same messages.
+
+**Rejected.**
+
+- Positions per request instead of per message would save 9 bytes in each step. A failover within a request would then hold messages that the task lacks, and a discard would lose them.
+- Deleting a verified repetition automatically. The running hash verifies it only at the last stored message, so everything before must be held anyway.
+- Positions for unnamed runs. Each has a new name, which would push out the lasting ones, and add kilobytes to every checkpoint for each vehicle.
+- Deleting the short hashes. Tasks have stored them, nodes of `bbb3013` send and read them during the upgrade, and a bounded table needs a summary of what it evicts. They
+  now apply only if a task has messages that no position covers, which it counts.
+
+**Cost.** About 9 bytes in each step of a named producer, and 10 for each name in a checkpoint. One more fsync for each batch that is held. After the release of a deleted
+pipeline's spool, a producer that repeats under the same name can be held up to the released numbers, on an intact disk too.
+
+**Limits.** Beyond 256 names on one node and stage, an evicted name is protected only if its repetition sets `mayRepeat`, as the manual requires. `005bf5f` has stored no names at all.
+
+**Tests.** `spool_client_positions_test.go`. Its random test passed 150 seeds, and fails without the positions.

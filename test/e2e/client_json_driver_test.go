@@ -168,7 +168,7 @@ type jsonSpoolDriver struct {
 
 func openJSONSpool(c *cluster, config sessionConfig) (producerDriver, error) {
 	d := &jsonSpoolDriver{jsonDriver: &jsonDriver{cluster: c, config: config, http: c.newHTTPClient(), address: config.Addresses[0], service: "SpoolService"}}
-	d.target = jsonObject{"pipeline": config.Pipeline, "producer": cmp.Or(config.Name, rand.Text())}
+	d.target = jsonObject{"pipeline": config.Pipeline, "producer": cmp.Or(config.Name, rand.Text()), "isAppending": config.Name != "" && config.Append}
 	response, err := d.callProcedure("Spool", jsonObject{"minSpooledCount": config.MinSpooledCount})
 	if d.target["pipelineId"] = response.PipelineID; config.Append {
 		d.position = jsonPosition{response.SpooledCount, response.Hash}

@@ -21,8 +21,8 @@ import (
 // The records of one fsync form a batch, which starts with a marker and is padded with zeros to a whole page. No write
 // therefore touches a page that holds synced records.
 const (
-	// formatVersion has the layout of version 2. Its values have fields that a release of that version would drop.
-	formatVersion = 3
+	// formatVersion has the layout of version 2. Its values have fields that earlier releases would drop.
+	formatVersion = 4
 	// unalignedFormatVersion is still read. It has no padding, no batchSummary and no kindDamaged.
 	unalignedFormatVersion = 1
 

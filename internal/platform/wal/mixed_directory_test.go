@@ -33,7 +33,7 @@ func TestSegmentsOfTwoDirectoriesAreRefused(t *testing.T) {
 	for _, backup := range []segmentHeader{
 		{Version: formatVersion, Sequence: 1, Disk: 2 << 32},
 		{Version: formatVersion, Sequence: 9, Disk: 2 << 32},
-		{Version: formatVersion - 1, Sequence: 1, Disk: 2 << 32},
+		{Version: directoryIDFormatVersion - 1, Sequence: 1, Disk: 2 << 32},
 	} {
 		for _, headers := range [][]segmentHeader{{initialized, backup}, {backup, initialized}} {
 			_, err := Open(writeEmptySegments(t, headers...))
@@ -44,8 +44,8 @@ func TestSegmentsOfTwoDirectoriesAreRefused(t *testing.T) {
 
 func TestDiskIDsThatCorruptionHasReplacedAreAccepted(t *testing.T) {
 	_, err := Open(writeEmptySegments(t,
-		segmentHeader{Version: formatVersion - 1, Sequence: 1, Disk: 1 << 32},
-		segmentHeader{Version: formatVersion - 1, Sequence: 2, Disk: 2 << 32}, // An earlier release kept no bit.
+		segmentHeader{Version: directoryIDFormatVersion - 1, Sequence: 1, Disk: 1 << 32},
+		segmentHeader{Version: directoryIDFormatVersion - 1, Sequence: 2, Disk: 2 << 32}, // An earlier release kept no bit.
 		segmentHeader{Version: formatVersion, Sequence: 3, Disk: 2 << 32},
 		segmentHeader{Version: formatVersion, Sequence: 4, Disk: 2<<32 + 1},
 	))

@@ -205,7 +205,7 @@ func writeFile(t testing.TB, disk vfs.FS, path string, data []byte) {
 
 func TestOpenRefusesForeignDirectories(t *testing.T) {
 	for expected, header := range map[string]segmentHeader{
-		"disk format version 4 is unknown": {Version: formatVersion + 1, Sequence: 1, Owner: 7},
+		"disk format version 5 is unknown": {Version: formatVersion + 1, Sequence: 1, Owner: 7},
 		"another node or cluster":          {Version: formatVersion, Sequence: 1, Owner: 8},
 	} {
 		disk := vfs.NewMemory(1 << 30)

@@ -36,7 +36,7 @@ type SpoolProducer struct {
 // NewSpoolProducer returns a producer that runs on the named host, for the first stage of pipeline.
 func (c *Cluster) NewSpoolProducer(host string, pipeline *controlstate.Pipeline) *SpoolProducer {
 	p := &SpoolProducer{cluster: c, host: host, request: spool.Request{
-		PipelineID: pipeline.ID, Pipeline: pipeline.Spec.Name, Stage: pipeline.Spec.Stages[0].Name, Producer: "camera",
+		PipelineID: pipeline.ID, Pipeline: pipeline.Spec.Name, Stage: pipeline.Spec.Stages[0].Name, Producer: "camera", IsAppending: true,
 	}}
 	p.pollNode()
 	return p

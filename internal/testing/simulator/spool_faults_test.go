@@ -225,7 +225,7 @@ func TestEqualMessagesOfARunAfterARollbackAreHeld(t *testing.T) {
 
 func TestMessagesThatAreHeldAfterAReleaseGetAnotherSpool(t *testing.T) {
 	t.Parallel()
-	c := startCamera(t)
+	c := startCameraWithoutClientPositions(t)
 	expected := c.capture(5, 0)
 	c.requireFrames(expected)
 	c.drone.WipeDisk()
@@ -262,7 +262,7 @@ func (c *camera) discardReports() {
 
 func TestRepetitionAfterADiscardedReportAddsNoDuplicate(t *testing.T) {
 	t.Parallel()
-	c := startCamera(t)
+	c := startCameraWithoutClientPositions(t)
 	c.requireFrames(c.repeatInput(10))
 	image := c.drone.CopyDisk()
 	uploaded := c.repeatInput(20)
@@ -356,7 +356,7 @@ func TestRetryOfAnUploadedRequestAfterARollbackIsHeld(t *testing.T) {
 
 func TestRepetitionIsHeldUntilTheOperatorReleasesIt(t *testing.T) {
 	t.Parallel()
-	c := startCamera(t)
+	c := startCameraWithoutClientPositions(t)
 	uploaded := append(c.repeatInput(10), c.capture(30, 0)...)
 	c.requireFrames(uploaded)
 	c.drone.WipeDisk()

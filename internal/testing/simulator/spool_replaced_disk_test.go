@@ -16,7 +16,7 @@ func TestRepetitionOfAnUnknownProducerAfterADiscardedReportAddsNoDuplicate(t *te
 	t.Parallel()
 	for _, fault := range []string{"stale", "empty"} {
 		t.Run(fault, func(t *testing.T) {
-			c := startCamera(t)
+			c := startCameraWithoutClientPositions(t)
 			uploaded := c.capture(1, 0)
 			c.requireFrames(uploaded)
 			image := c.drone.CopyDisk()
@@ -158,7 +158,10 @@ func (c *camera) releaseHeldSpool() {
 
 func TestRepetitionOfALostReleasedRunAddsNoDuplicate(t *testing.T) {
 	t.Parallel()
-	c := startUploadedProducer(t)
+	c := startCameraWithoutClientPositions(t)
+	c.selectIdleDrone()
+	c.requireFrames(c.repeatInput(5))
+	c.World.RunFor(time.Second)
 	spoolInput := func(request spool.Request, messageCount int) {
 		_, _, err := c.spoolNamed(request, 1, messageCount)
 		require.NoError(t, err)

@@ -33,8 +33,17 @@ type camera struct {
 	earlierResultCount int
 }
 
-func startCamera(t *testing.T) *camera {
-	c := &camera{chain: startChain(t, 1, 9)}
+func startCamera(t *testing.T) *camera { return addCamera(startChain(t, 1, 9)) }
+
+// startCameraWithoutClientPositions returns a camera whose tasks store only the short hashes of its producers' names.
+func startCameraWithoutClientPositions(t *testing.T) *camera {
+	cluster, err := simulator.StartCluster(simulator.Options{Seed: 1, NodeCount: 9, ProtocolVersion: 3})
+	require.NoError(t, err)
+	return addCamera(addChain(t, cluster, "chain"))
+}
+
+func addCamera(started *chain) *camera {
+	c := &camera{chain: started}
 	c.drone = c.World.Host(excludeNames(c.listNodes(), slices.Concat(c.GetTaskStatus(c.source).Replicas, c.GetTaskStatus(c.sink).Replicas)...)[0])
 	c.spooler, c.earlierResultCount = c.NewSpoolProducer(c.drone.Name, c.pipeline), len(c.consumer.Results)
 	c.spooler.ForgetsPosition = true
@@ -264,7 +273,7 @@ func TestSpoolOfAnUnknownFormatIsLeftUnchanged(t *testing.T) {
 	c := startCamera(t)
 	c.World.Isolate(c.drone.Name)
 	c.capture(5, 0)
-	store, state := c.Node(c.drone.Name).Env.Store, platform.Encode(&spoolpb.State{FormatVersion: 3})
+	store, state := c.Node(c.drone.Name).Env.Store, platform.Encode(&spoolpb.State{FormatVersion: 4})
 	store.Put(c.findSpoolStream(0), 0, state)
 	require.NoError(t, c.Await(func(done func(error)) { store.Sync(func() { done(nil) }) }))
 	c.reboot()
@@ -272,7 +281,7 @@ func TestSpoolOfAnUnknownFormatIsLeftUnchanged(t *testing.T) {
 	c.requireFrames()
 
 	held := c.listSpools(spool.StateHeld)
-	require.Regexp(t, "format version 3.*upgrade Furrow", held)
+	require.Regexp(t, "format version 4.*upgrade Furrow", held)
 	require.Equal(t, errcode.InvalidArgument, errcode.Of(c.runCommand(c.Node(c.drone.Name).Spool.Release, held[0])))
 	stored, _ := c.drone.SyncedDisk().Get(c.findSpoolStream(0), 0)
 	require.Equal(t, state, stored)

@@ -48,8 +48,8 @@ type SpoolRequest struct {
 	// If not zero, a random id of this run of the producer. A request without messages makes the node refuse the messages of
 	// other ids with CONFLICT, so that no late request changes the count. A run that is still alive then does the same, and retries.
 	RunId uint64 `protobuf:"fixed64,11,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	// This run continues after spooled_count under a lasting name. The cluster then remembers the name beyond the node's disk,
-	// in case a later run has may_repeat. Do not set it for a name that is new in each run.
+	// This run continues after spooled_count under a lasting name. Its messages are then uploaded even if a disk fault has
+	// lowered that count. Do not set it for a name that is new in each run.
 	IsAppending   bool `protobuf:"varint,12,opt,name=is_appending,json=isAppending,proto3" json:"is_appending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -18,6 +18,9 @@ const requestBytes = 256 << 10
 type Message struct {
 	Key     string
 	Payload []byte
+	// ClientHash and ClientSequence are those of steplogpb.Producer. Only a spool sets them.
+	ClientHash     uint32
+	ClientSequence uint64
 }
 
 // ProducerPosition is the last committed message of one producer in one partition.
@@ -66,7 +69,7 @@ type Batch struct {
 	OnProgress func(ProducerPosition)
 	// origin, if not 0, is stored in place of RequestStart. See ProducerPosition.GetOrigin.
 	origin uint64
-	// clientHashes are added to ProducerRun.ClientHashes no later than the first of Messages.
+	// clientHashes are added to ProducerRun.Spool no later than the first of Messages.
 	clientHashes []uint32
 }
 
@@ -182,7 +185,9 @@ func splitMessages(producer string, firstSequence uint64, previousHash *uint64, 
 			current, currentBytes = continuePublish(current), 0
 			publishes = append(publishes, current)
 		}
-		current.Messages = append(current.Messages, &proxypb.Message{Key: []byte(message.Key), Payload: message.Payload})
+		current.Messages = append(current.Messages, &proxypb.Message{
+			Key: []byte(message.Key), Payload: message.Payload, ClientHash: message.ClientHash, ClientSequence: message.ClientSequence,
+		})
 		currentBytes += size
 	}
 	return publishes
@@ -210,9 +215,9 @@ type ProducerRun struct {
 	Position ProducerPosition
 	// ID is the task's next log index. Deletions of the producer have ended the runs up to MaxDeletedID.
 	ID, MaxDeletedID uint64
-	// ClientHashes is the sorted union of those that PublishInBackground has sent with the messages up to Position.
-	ClientHashes []uint32
-	// ReleasedCount is the number of messages from the released spools of a node, if the producer is its open spool. ClientHashes includes theirs.
+	// Spool has the ClientHashes, Clients and CoveredCount of the messages up to Position, if the producer is the open spool of a node.
+	Spool *steplogpb.Producer
+	// ReleasedCount is the number of messages from the released spools of that node. Spool includes theirs.
 	ReleasedCount uint64
 }
 
@@ -221,7 +226,7 @@ func (g *Gateway) GetProducerRun(id ident.TaskID, producer string, minRunID uint
 	content := &proxypb.Request{MinRunId: minRunID, Operation: &proxypb.Request_GetProducer{GetProducer: producer}}
 	return g.sendRequest(id, content, func(reply *proxypb.Reply, err error) {
 		done(ProducerRun{
-			Position: decodePosition(reply), ID: reply.GetNextIndex(), MaxDeletedID: reply.GetMaxDeletedRunId(), ClientHashes: reply.GetProducer().GetClientHashes(),
+			Position: decodePosition(reply), ID: reply.GetNextIndex(), MaxDeletedID: reply.GetMaxDeletedRunId(), Spool: reply.GetProducer(),
 			ReleasedCount: reply.GetReleasedCount(),
 		}, err)
 	})

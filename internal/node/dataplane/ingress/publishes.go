@@ -9,7 +9,6 @@ import (
 	"furrow.example/furrow/internal/model/producerhash"
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
 	"furrow.example/furrow/internal/node/dataplane/request"
-	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 )
 
@@ -48,7 +47,7 @@ func (p *ProducerTable) acceptPublish(c *request.Call, publish *proxypb.Publish)
 		hash := producerhash.Extend(last.GetHash(), string(message.Key), message.Payload)
 		last = &steplogpb.Producer{
 			Name: publish.Producer, Sequence: last.GetSequence() + 1, Hash: hash, RequestStart: publish.RequestStart,
-			Incarnation: last.GetIncarnation(), FirstRunId: last.GetFirstRunId(),
+			Incarnation: last.GetIncarnation(), FirstRunId: last.GetFirstRunId(), ClientHash: message.ClientHash, ClientSequence: message.ClientSequence,
 		}
 		last.ClientHashes, newClientHashes = newClientHashes, nil
 		if last.Sequence == 1 {
@@ -90,8 +89,7 @@ func (p *ProducerTable) reportLoggedPosition(c *request.Call, producer string) {
 		reply.NextIndex, reply.MaxDeletedRunId = p.Appender.GetNextIndex(), state.GetProducerFence(producer).GetMaxDeletedRunId()
 	}
 	if c.Request.GetPublish() == nil && strings.HasPrefix(producer, ident.SpoolProducerPrefix) {
-		releasedCount, releasedHashes := state.SummarizeProducers(producer + ident.SpoolIDSeparator)
-		reply.ReleasedCount, reply.Producer.ClientHashes = releasedCount, steplog.MergeClientHashes(state.GetClientHashes(producer), releasedHashes)
+		reply.ReleasedCount = state.DescribeClients(producer, producer+ident.SpoolIDSeparator, reply.Producer)
 	}
 	p.Appender.AfterCommit(func() { c.Complete(reply) })
 }

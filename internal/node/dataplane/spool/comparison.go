@@ -29,8 +29,9 @@ func (s *session) readStoredPositions() {
 				return
 			}
 			stored := run.Position
-			s.storedClientHashes = steplog.MergeClientHashes(s.storedClientHashes, run.ClientHashes)
-			s.releasedCount += run.ReleasedCount
+			s.storedClientHashes = steplog.MergeClientHashes(s.storedClientHashes, run.Spool.GetClientHashes())
+			s.releasedCount, s.coveredCount = s.releasedCount+run.ReleasedCount, s.coveredCount+run.Spool.GetCoveredCount()
+			s.addClientPositions(partition, run.Spool.GetClients())
 			s.stored[partition], s.origins[partition] = position{stored.Sequence, stored.Hash}, stored.GetOrigin()
 			if remainingCount--; remainingCount == 0 {
 				s.bindTasks()
@@ -85,8 +86,8 @@ func (c *comparison) compareNextBatch() bool {
 	if batch == nil {
 		c.damagedBatches = append(c.damagedBatches, number)
 	}
-	for _, message := range batch.GetMessages() {
-		if partition, isCertain := c.routeMessage(number, batch, message); isCertain && c.positions[partition].sequence < c.stored[partition].sequence {
+	for index, message := range batch.GetMessages() {
+		if partition, isCertain := c.routeMessage(number, batch, index); isCertain && c.positions[partition].sequence < c.stored[partition].sequence {
 			c.positions[partition] = c.positions[partition].addMessage(string(message.Key), message.Payload)
 			if origin := c.origins[partition]; c.positions[partition] == c.stored[partition] && origin != 0 && origin != batch.Incarnation {
 				c.positions[partition].hash++ // The task has an equal message of another run, so the positions must differ.
@@ -110,8 +111,13 @@ func (c *comparison) resolveDifferences() {
 			c.adoptStoredPosition(partition)
 		}
 	}
+	const format = "the stage has %d messages from the spool of node %s, and they are not those that its disk knows: " +
+		"the disk was probably lost, damaged or rolled back, and messages that were spooled after them may be lost"
+	if c.coveredCount >= storedCount+c.releasedCount {
+		c.spool.reportLoss("upload", c.spool.state.Target, format, storedCount, c.spool.env.Self.Name)
+		c.spool.writeState()
+		return
+	}
 	c.spool.markUncertainPositions(uncertainCount+c.releasedCount, c.storedClientHashes)
-	c.spool.reportLostPositions("upload", c.firstUnsentBatch, "the stage has %d messages from the spool of node %s, and they are not those that "+
-		"its disk knows: the disk was probably lost, damaged or rolled back, and messages that were spooled after them may be lost",
-		storedCount, c.spool.env.Self.Name)
+	c.spool.reportLostPositions("upload", c.firstUnsentBatch, format, storedCount, c.spool.env.Self.Name)
 }

@@ -6,19 +6,14 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cespare/xxhash/v2"
-
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/spool/spoolpb"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/platform"
 )
 
-// clientHashCount bounds the hashes that a task stores for one spool. Each takes at most two bytes.
-const clientHashCount = 1 << 14
-
-// hashClientName identifies a producer of a spool to the tasks, which outlast the spool's disk.
-func hashClientName(name string) uint32 { return uint32(xxhash.Sum64String(name) % clientHashCount) }
+// The tasks have no position (client_positions.go) for the messages of unnamed runs, for those from before protocol version 4, and
+// for all but the latest clients. After a fault, this file holds every message that may repeat one of those.
 
 // reportLostPositions reports a loss after which the positions of producers may be too low. A producer that repeats its
 // input could then add duplicates, so its messages from firstBatch are held until the operator has discarded the report.
@@ -64,7 +59,7 @@ func (s *spool) holdUncertainRepetition(producer *spoolpb.Producer, first *spool
 // mayPrecedeDiskFault reports whether the tasks may have messages of a repeating producer that this disk does not know.
 // They store no hashes of unnamed runs, but a repetition can have such a run's name only if that run existed.
 func (s *spool) mayPrecedeDiskFault(name string) bool {
-	return strings.HasPrefix(name, ident.UnnamedProducerPrefix) || slices.Contains(s.state.UncertainClientHashes, hashClientName(name))
+	return strings.HasPrefix(name, ident.UnnamedProducerPrefix) || slices.Contains(s.state.UncertainClientHashes, steplog.ShortenClientHash(hashClientName(name)))
 }
 
 // confirmPosition takes the release of held as proof that the last of its producers has reached new input.

@@ -39,7 +39,10 @@ type session struct {
 	storedClientHashes []uint32
 	// releasedCount is the sum of the tasks' ReleasedCount at the start.
 	releasedCount uint64
-	comparison    *comparison
+	// clientSequences holds the tasks' client positions at the start, by name hash and partition. They cover coveredCount messages.
+	clientSequences map[uint32][]uint64
+	coveredCount    uint64
+	comparison      *comparison
 	// damagedBatches holds those that the comparison has left out.
 	damagedBatches []uint64
 
@@ -51,7 +54,7 @@ type session struct {
 	sentBatchCount int
 	sentBytes      int64
 	window         flowcontrol.BackgroundWindow
-	isSyncingState bool
+	isSyncing      bool
 }
 
 // group is consecutive batches of one run of the node, which are sent and trimmed together.
@@ -74,6 +77,7 @@ type sentBatch struct {
 
 func startSession(u *uploader, tasks []ident.TaskID) *session {
 	s := &session{uploader: u, tasks: tasks, producer: u.spool.getProducerName(), stored: make([]position, len(tasks)), origins: make([]uint64, len(tasks))}
+	s.clientSequences = map[uint32][]uint64{}
 	s.readStoredPositions()
 	return s
 }
@@ -103,15 +107,13 @@ func (s *session) advance() {
 				s.advance()
 			}
 		})
-	case s.sent == nil || s.isSyncingState || !s.hasUnsentBatch() || s.sentBytes >= s.window.ComputeLimitBytes():
+	case s.sent == nil || s.isSyncing || !s.hasUnsentBatch() || s.sentBytes >= s.window.ComputeLimitBytes():
 	case s.spool.state.FirstDiscardableBatch != nil:
-		s.spool.state.FirstDiscardableBatch, s.isSyncingState = nil, true
+		s.spool.state.FirstDiscardableBatch = nil
 		s.spool.writeState()
-		s.spool.env.Store.Sync(func() {
-			if s.isSyncingState = false; s.session == s {
-				s.advance()
-			}
-		})
+		s.advanceAfterSync()
+	case s.markRepeatedMessages():
+		s.advanceAfterSync()
 	default:
 		if err := s.sendGroup(); err != nil {
 			s.retryAfter(err)
@@ -121,14 +123,25 @@ func (s *session) advance() {
 	}
 }
 
+func (s *session) advanceAfterSync() {
+	s.isSyncing = true
+	s.spool.env.Store.Sync(func() {
+		if s.isSyncing = false; s.session == s {
+			s.advance()
+		}
+	})
+}
+
 func (s *session) hasUnsentBatch() bool {
 	return s.sentBatchCount < len(s.spool.batches) && s.spool.batches[s.sentBatchCount].number < s.durableBatchEnd
 }
 
-// routeMessage returns the partition of a message, and false if it is unknown whether that task has the message.
-func (s *session) routeMessage(batchNumber uint64, batch *spoolpb.Batch, message *proxypb.Message) (partition int, isCertain bool) {
-	partition = task.SelectPartition(string(message.Key), len(s.tasks))
-	return partition, batchNumber >= s.spool.state.Partitions[partition].FirstCertainBatch && !s.spool.mayBeRepetition(batchNumber, batch)
+// routeMessage returns the partition of the message at index, and false if that task may have it from another disk.
+func (s *session) routeMessage(batchNumber uint64, batch *spoolpb.Batch, index int) (partition int, isCertain bool) {
+	partition = task.SelectPartition(string(batch.Messages[index].Key), len(s.tasks))
+	_, isRepeated := slices.BinarySearch(batch.RepeatedIndexes, uint32(index))
+	return partition, batchNumber >= s.spool.state.Partitions[partition].FirstCertainBatch && !s.spool.mayBeRepetition(batchNumber, batch) &&
+		(!isRepeated || s.spool.state.IsClosed)
 }
 
 func (s *session) sendGroup() error {
@@ -137,6 +150,9 @@ func (s *session) sendGroup() error {
 	var origin uint64
 	var clientHashes []uint32
 	for limitBytes := min(s.window.ComputeLimitBytes()/groupsPerWindow, maxGroupBytes); added.weightBytes < limitBytes && s.hasUnsentBatch(); {
+		if len(added.batches) > 0 && s.mayRepeatClientPosition(s.spool.batches[s.sentBatchCount]) {
+			break
+		}
 		batch := sentBatch{number: s.spool.batches[s.sentBatchCount].number}
 		batch.content = s.spool.readBatch(batch.number)
 		if batch.content == nil && !s.hasReachedStored(s.sent) && !slices.Contains(s.damagedBatches, batch.number) {
@@ -146,9 +162,11 @@ func (s *session) sendGroup() error {
 			break
 		}
 		var uncertain []*proxypb.Message
-		for _, message := range batch.content.GetMessages() {
+		client, shortHashes := s.describeClient(batch.content)
+		clientHashes = steplog.MergeClientHashes(clientHashes, shortHashes)
+		for index, message := range batch.content.GetMessages() {
 			added.weightBytes += measureWeight(message)
-			partition, isCertain := s.routeMessage(batch.number, batch.content, message)
+			partition, isCertain := s.routeMessage(batch.number, batch.content, index)
 			if !isCertain {
 				uncertain = append(uncertain, message)
 				continue
@@ -160,14 +178,11 @@ func (s *session) sendGroup() error {
 			if s.sent[partition].sequence <= s.stored[partition].sequence {
 				starts[partition] = s.sent[partition]
 			} else {
-				messages[partition] = append(messages[partition], gateway.Message{Key: key, Payload: message.Payload})
+				messages[partition] = append(messages[partition], client.labelMessage(gateway.Message{Key: key, Payload: message.Payload}, index))
 			}
 		}
 		if batch.content != nil {
-			batch.content.Messages = uncertain
-		}
-		if batch.content.GetMayRepeat() || batch.content.GetIsAppending() {
-			clientHashes = steplog.MergeClientHashes(clientHashes, []uint32{hashClientName(batch.content.Producer.Name)})
+			batch.content.Messages, batch.content.RepeatedIndexes = uncertain, nil
 		}
 		added.batches = append(added.batches, batch)
 		s.sentBatchCount, s.firstUnsentBatch = s.sentBatchCount+1, max(s.firstUnsentBatch, batch.number+1)

@@ -14,8 +14,8 @@ import (
 )
 
 // formatVersion is the version of all records of a spool. A spool of an unknown version is held, and left unchanged.
-// Version 1 only lacks fields.
-const formatVersion = 2
+// Earlier versions only lack fields.
+const formatVersion = 3
 
 // The streams of a spool. Writes become durable in order, and each change is ordered so that every prefix of it is valid.
 const (
@@ -207,6 +207,8 @@ func (s *Service) handleDamage(stream platform.Stream, index uint64) {
 		}
 		damaged.reportLostPositions("producer", damaged.uploader.firstUnsentBatch, "the position of a producer was damaged")
 		s.env.Store.Delete(stream, index, index+1)
+		damaged.uploader.stop() // The next session reads the client positions again.
+		damaged.uploader.retryNow()
 	case batchStream:
 		if batchIndex, found := damaged.searchBatch(index >> chunkBits); found {
 			damaged.markLost(damaged.batches[batchIndex].producer, damaged.batches[batchIndex].firstSequence)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strings"
 
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 )
@@ -31,19 +30,19 @@ type producerEntry struct {
 	startIndex  uint64
 	// forgottenIndex is the index of the record that last forgot the producer, or 0 if that is unknown.
 	forgottenIndex uint64
-	// clientHashes is sorted and immutable.
-	clientHashes []uint32
+	clients        clientTable
 }
 
 func (e producerEntry) isActive() bool { return e.last != nil && !e.last.IsForgotten }
 
 func (e producerEntry) encode() *steplogpb.Producer {
 	last := e.last
-	return &steplogpb.Producer{
+	encoded := &steplogpb.Producer{
 		Name: last.Name, Sequence: last.Sequence, Hash: last.Hash, IsForgotten: last.IsForgotten, RequestStart: last.RequestStart, UnixSeconds: e.unixSeconds,
 		StartIndex: e.startIndex, Incarnation: last.Incarnation, FirstRunId: last.FirstRunId, ForgottenIndex: e.forgottenIndex,
-		ClientHashes: e.clientHashes,
 	}
+	e.clients.addTo(encoded)
+	return encoded
 }
 
 func decodeProducers(encoded *steplogpb.State) producerTable {
@@ -77,8 +76,9 @@ func (t *producerTable) storeProducer(last *steplogpb.Producer, unixSeconds int6
 		t.activeCount--
 	}
 	startIndex := cmp.Or(last.StartIndex, t.entries[last.Name].startIndex)
-	clientHashes := MergeClientHashes(t.entries[last.Name].clientHashes, last.ClientHashes)
-	if t.entries[last.Name] = (producerEntry{last, unixSeconds, startIndex, last.ForgottenIndex, clientHashes}); !last.IsForgotten {
+	clients := t.entries[last.Name].clients
+	clients.apply(last)
+	if t.entries[last.Name] = (producerEntry{last, unixSeconds, startIndex, last.ForgottenIndex, clients}); !last.IsForgotten {
 		t.activeCount++
 	}
 }
@@ -123,27 +123,6 @@ func (s *State) Producer(name string) *steplogpb.Producer { return s.producers.e
 // GetProducerStartIndex returns the StartIndex of the named producer's first message, or 0 if that is unknown.
 func (s *State) GetProducerStartIndex(name string) uint64 {
 	return s.producers.entries[name].startIndex
-}
-
-// GetClientHashes returns the ClientHashes of all messages of the named producer, sorted. The caller must not modify them.
-func (s *State) GetClientHashes(name string) []uint32 { return s.producers.entries[name].clientHashes }
-
-// SummarizeProducers returns the number of messages, and the sorted ClientHashes, of the producers whose names start with prefix.
-func (s *State) SummarizeProducers(prefix string) (messageCount uint64, clientHashes []uint32) {
-	for name, entry := range s.producers.entries {
-		if strings.HasPrefix(name, prefix) {
-			messageCount, clientHashes = messageCount+entry.last.Sequence, append(clientHashes, entry.clientHashes...)
-		}
-	}
-	return messageCount, MergeClientHashes(nil, clientHashes)
-}
-
-// MergeClientHashes returns the sorted union of sorted and added, and modifies neither.
-func MergeClientHashes(sorted, added []uint32) []uint32 {
-	if len(added) == 0 {
-		return sorted
-	}
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(sorted, added))))
 }
 
 // CountActiveProducers returns the number of producers that are neither forgotten nor deleted.

@@ -1408,11 +1408,14 @@ func (x *Publish) GetClientHashes() []uint32 {
 
 // Message is a published message.
 type Message struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Payload       []byte                 `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Payload []byte                 `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
+	// As in furrow.steplog.v1.Producer.
+	ClientHash     uint32 `protobuf:"fixed32,3,opt,name=client_hash,json=clientHash,proto3" json:"client_hash,omitempty"`
+	ClientSequence uint64 `protobuf:"varint,4,opt,name=client_sequence,json=clientSequence,proto3" json:"client_sequence,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
@@ -1457,6 +1460,20 @@ func (x *Message) GetPayload() []byte {
 		return x.Payload
 	}
 	return nil
+}
+
+func (x *Message) GetClientHash() uint32 {
+	if x != nil {
+		return x.ClientHash
+	}
+	return 0
+}
+
+func (x *Message) GetClientSequence() uint64 {
+	if x != nil {
+		return x.ClientSequence
+	}
+	return 0
 }
 
 // OpenCursor registers a consumer, and asks for the position from which to subscribe.
@@ -1556,7 +1573,7 @@ type Reply struct {
 	NextIndex       uint64 `protobuf:"varint,21,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
 	MaxDeletedRunId uint64 `protobuf:"varint,22,opt,name=max_deleted_run_id,json=maxDeletedRunId,proto3" json:"max_deleted_run_id,omitempty"`
 	// Answers get_producer for the open spool of a node: the number of messages from that node's released spools. The
-	// client_hashes of producer include theirs.
+	// client_hashes, clients and covered_count of producer include theirs.
 	ReleasedCount uint64        `protobuf:"varint,23,opt,name=released_count,json=releasedCount,proto3" json:"released_count,omitempty"`
 	StatePage     *v1.StatePage `protobuf:"bytes,60,opt,name=state_page,json=statePage,proto3" json:"state_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1795,10 +1812,13 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\x18acknowledged_start_index\x18\t \x01(\x04R\x16acknowledgedStartIndex\x12#\n" +
 	"\rclient_hashes\x18\n" +
 	" \x03(\rR\fclientHashesB\x10\n" +
-	"\x0e_previous_hash\"5\n" +
+	"\x0e_previous_hash\"\x7f\n" +
 	"\aMessage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayload\"\xc7\x01\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\x12\x1f\n" +
+	"\vclient_hash\x18\x03 \x01(\aR\n" +
+	"clientHash\x12'\n" +
+	"\x0fclient_sequence\x18\x04 \x01(\x04R\x0eclientSequence\"\xc7\x01\n" +
 	"\n" +
 	"OpenCursor\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\rR\x04edge\x12\x1a\n" +

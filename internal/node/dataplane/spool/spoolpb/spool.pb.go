@@ -511,7 +511,7 @@ func (x *Producer) GetUncertainSequence() uint64 {
 	return 0
 }
 
-// Batch is consecutive messages of one producer. It is immutable, and names its target in case State is damaged.
+// Batch is consecutive messages of one producer. It names its target in case State is damaged.
 type Batch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Target *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
@@ -526,9 +526,11 @@ type Batch struct {
 	// See furrow.v1.SpoolRequest.may_repeat.
 	MayRepeat bool `protobuf:"varint,7,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
 	// See furrow.v1.SpoolRequest.is_appending.
-	IsAppending   bool `protobuf:"varint,8,opt,name=is_appending,json=isAppending,proto3" json:"is_appending,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsAppending bool `protobuf:"varint,8,opt,name=is_appending,json=isAppending,proto3" json:"is_appending,omitempty"`
+	// The messages that a task already had under their numbers, in order. The only field that changes, before the upload.
+	RepeatedIndexes []uint32 `protobuf:"varint,180,rep,packed,name=repeated_indexes,json=repeatedIndexes,proto3" json:"repeated_indexes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -617,6 +619,13 @@ func (x *Batch) GetIsAppending() bool {
 	return false
 }
 
+func (x *Batch) GetRepeatedIndexes() []uint32 {
+	if x != nil {
+		return x.RepeatedIndexes
+	}
+	return nil
+}
+
 var File_furrow_spool_v1_spool_proto protoreflect.FileDescriptor
 
 const file_furrow_spool_v1_spool_proto_rawDesc = "" +
@@ -668,7 +677,7 @@ const file_furrow_spool_v1_spool_proto_rawDesc = "" +
 	"isFinished\x12#\n" +
 	"\rlost_sequence\x18\a \x01(\x04R\flostSequence\x12(\n" +
 	"\x10is_loss_accepted\x18\b \x01(\bR\x0eisLossAccepted\x12-\n" +
-	"\x12uncertain_sequence\x18\t \x01(\x04R\x11uncertainSequence\"\xec\x02\n" +
+	"\x12uncertain_sequence\x18\t \x01(\x04R\x11uncertainSequence\"\x98\x03\n" +
 	"\x05Batch\x12/\n" +
 	"\x06target\x18\x01 \x01(\v2\x17.furrow.spool.v1.TargetR\x06target\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12+\n" +
@@ -678,7 +687,8 @@ const file_furrow_spool_v1_spool_proto_rawDesc = "" +
 	"\x16external_payload_bytes\x18\x06 \x01(\rR\x14externalPayloadBytes\x12\x1d\n" +
 	"\n" +
 	"may_repeat\x18\a \x01(\bR\tmayRepeat\x12!\n" +
-	"\fis_appending\x18\b \x01(\bR\visAppendingB=Z;furrow.example/furrow/internal/node/dataplane/spool/spoolpbb\x06proto3"
+	"\fis_appending\x18\b \x01(\bR\visAppending\x12*\n" +
+	"\x10repeated_indexes\x18\xb4\x01 \x03(\rR\x0frepeatedIndexesB=Z;furrow.example/furrow/internal/node/dataplane/spool/spoolpbb\x06proto3"
 
 var (
 	file_furrow_spool_v1_spool_proto_rawDescOnce sync.Once

@@ -1067,9 +1067,15 @@ type Producer struct {
 	IsDeleted bool `protobuf:"varint,9,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
 	// Only in a State: the index of the record that set is_forgotten, or 0 if unknown.
 	ForgottenIndex uint64 `protobuf:"varint,11,opt,name=forgotten_index,json=forgottenIndex,proto3" json:"forgotten_index,omitempty"`
-	// Only for a spool: the hashes of the names of those of its clients that may repeat their input. A step has only the new
-	// ones, and a State and a reply have all, sorted.
-	ClientHashes  []uint32 `protobuf:"varint,12,rep,packed,name=client_hashes,json=clientHashes,proto3" json:"client_hashes,omitempty"`
+	// Only for a spool: the short hashes of the names of those of its clients that may repeat their input, and that clients
+	// does not cover. A step has only the new ones, and a State and a reply have all, sorted.
+	ClientHashes []uint32 `protobuf:"varint,12,rep,packed,name=client_hashes,json=clientHashes,proto3" json:"client_hashes,omitempty"`
+	// Only in a step of a spool, from protocol version 4: the message's named client, and its number among that client's.
+	ClientHash     uint32 `protobuf:"fixed32,13,opt,name=client_hash,json=clientHash,proto3" json:"client_hash,omitempty"`
+	ClientSequence uint64 `protobuf:"varint,14,opt,name=client_sequence,json=clientSequence,proto3" json:"client_sequence,omitempty"`
+	// Only in a State and a reply: the highest client_sequence of the latest clients, and the number of messages that they cover.
+	Clients       []*ClientPosition `protobuf:"bytes,180,rep,name=clients,proto3" json:"clients,omitempty"`
+	CoveredCount  uint64            `protobuf:"varint,181,opt,name=covered_count,json=coveredCount,proto3" json:"covered_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1188,6 +1194,87 @@ func (x *Producer) GetClientHashes() []uint32 {
 	return nil
 }
 
+func (x *Producer) GetClientHash() uint32 {
+	if x != nil {
+		return x.ClientHash
+	}
+	return 0
+}
+
+func (x *Producer) GetClientSequence() uint64 {
+	if x != nil {
+		return x.ClientSequence
+	}
+	return 0
+}
+
+func (x *Producer) GetClients() []*ClientPosition {
+	if x != nil {
+		return x.Clients
+	}
+	return nil
+}
+
+func (x *Producer) GetCoveredCount() uint64 {
+	if x != nil {
+		return x.CoveredCount
+	}
+	return 0
+}
+
+// ClientPosition is the last message that a task has from one client of a spool.
+type ClientPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NameHash      uint32                 `protobuf:"fixed32,1,opt,name=name_hash,json=nameHash,proto3" json:"name_hash,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClientPosition) Reset() {
+	*x = ClientPosition{}
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClientPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClientPosition) ProtoMessage() {}
+
+func (x *ClientPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClientPosition.ProtoReflect.Descriptor instead.
+func (*ClientPosition) Descriptor() ([]byte, []int) {
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ClientPosition) GetNameHash() uint32 {
+	if x != nil {
+		return x.NameHash
+	}
+	return 0
+}
+
+func (x *ClientPosition) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 // ProducerFence refuses the late messages of a producer's earlier runs. A run's id is the next log index at its start.
 type ProducerFence struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1200,7 +1287,7 @@ type ProducerFence struct {
 
 func (x *ProducerFence) Reset() {
 	*x = ProducerFence{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[10]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1299,7 @@ func (x *ProducerFence) String() string {
 func (*ProducerFence) ProtoMessage() {}
 
 func (x *ProducerFence) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[10]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1312,7 @@ func (x *ProducerFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProducerFence.ProtoReflect.Descriptor instead.
 func (*ProducerFence) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{10}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProducerFence) GetName() string {
@@ -1263,7 +1350,7 @@ type Published struct {
 
 func (x *Published) Reset() {
 	*x = Published{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[11]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1362,7 @@ func (x *Published) String() string {
 func (*Published) ProtoMessage() {}
 
 func (x *Published) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[11]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1375,7 @@ func (x *Published) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Published.ProtoReflect.Descriptor instead.
 func (*Published) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{11}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Published) GetProducer() *Producer {
@@ -1330,7 +1417,7 @@ type RecordedValue struct {
 
 func (x *RecordedValue) Reset() {
 	*x = RecordedValue{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[12]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1429,7 @@ func (x *RecordedValue) String() string {
 func (*RecordedValue) ProtoMessage() {}
 
 func (x *RecordedValue) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[12]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1442,7 @@ func (x *RecordedValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedValue.ProtoReflect.Descriptor instead.
 func (*RecordedValue) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{12}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecordedValue) GetValue() []byte {
@@ -1386,7 +1473,7 @@ type Output struct {
 
 func (x *Output) Reset() {
 	*x = Output{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[13]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1485,7 @@ func (x *Output) String() string {
 func (*Output) ProtoMessage() {}
 
 func (x *Output) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[13]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1498,7 @@ func (x *Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Output.ProtoReflect.Descriptor instead.
 func (*Output) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{13}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Output) GetKey() []byte {
@@ -1453,7 +1540,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[14]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1552,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[14]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1565,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{14}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Route) GetEdge() uint32 {
@@ -1509,7 +1596,7 @@ type TimerChange struct {
 
 func (x *TimerChange) Reset() {
 	*x = TimerChange{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[15]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1608,7 @@ func (x *TimerChange) String() string {
 func (*TimerChange) ProtoMessage() {}
 
 func (x *TimerChange) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[15]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1621,7 @@ func (x *TimerChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimerChange.ProtoReflect.Descriptor instead.
 func (*TimerChange) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{15}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TimerChange) GetName() string {
@@ -1583,7 +1670,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[16]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1682,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[16]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1695,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{16}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Timer) GetName() string {
@@ -1674,7 +1761,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[17]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1773,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[17]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1786,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{17}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Cursor) GetEdge() uint32 {
@@ -1774,7 +1861,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[18]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1873,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[18]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1886,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{18}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Failure) GetMessageId() string {
@@ -1861,7 +1948,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[19]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +1960,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[19]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +1973,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{19}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Checkpoint) GetState() *State {
@@ -1935,7 +2022,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[20]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2034,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[20]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2047,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{20}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SnapshotChunk) GetCheckpointIndex() uint64 {
@@ -1988,7 +2075,7 @@ type EdgePosition struct {
 
 func (x *EdgePosition) Reset() {
 	*x = EdgePosition{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[21]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2087,7 @@ func (x *EdgePosition) String() string {
 func (*EdgePosition) ProtoMessage() {}
 
 func (x *EdgePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[21]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2100,7 @@ func (x *EdgePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgePosition.ProtoReflect.Descriptor instead.
 func (*EdgePosition) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{21}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EdgePosition) GetEdge() uint32 {
@@ -2042,7 +2129,7 @@ type DeadLetter struct {
 
 func (x *DeadLetter) Reset() {
 	*x = DeadLetter{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[22]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +2141,7 @@ func (x *DeadLetter) String() string {
 func (*DeadLetter) ProtoMessage() {}
 
 func (x *DeadLetter) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[22]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +2154,7 @@ func (x *DeadLetter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadLetter.ProtoReflect.Descriptor instead.
 func (*DeadLetter) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{22}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DeadLetter) GetPosition() *Position {
@@ -2138,7 +2225,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[23]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2237,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[23]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2250,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{23}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *State) GetInputs() []*Input {
@@ -2373,7 +2460,7 @@ type LayoutReaders_Stage struct {
 
 func (x *LayoutReaders_Stage) Reset() {
 	*x = LayoutReaders_Stage{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[24]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2472,7 @@ func (x *LayoutReaders_Stage) String() string {
 func (*LayoutReaders_Stage) ProtoMessage() {}
 
 func (x *LayoutReaders_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[24]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2509,7 +2596,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x127\n" +
 	"\bposition\x18\x02 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12\x1f\n" +
 	"\vend_version\x18\x03 \x01(\x04R\n" +
-	"endVersion\"\xa8\x03\n" +
+	"endVersion\"\xd6\x04\n" +
 	"\bProducer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +
@@ -2526,7 +2613,15 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\n" +
 	"is_deleted\x18\t \x01(\bR\tisDeleted\x12'\n" +
 	"\x0fforgotten_index\x18\v \x01(\x04R\x0eforgottenIndex\x12#\n" +
-	"\rclient_hashes\x18\f \x03(\rR\fclientHashes\"n\n" +
+	"\rclient_hashes\x18\f \x03(\rR\fclientHashes\x12\x1f\n" +
+	"\vclient_hash\x18\r \x01(\aR\n" +
+	"clientHash\x12'\n" +
+	"\x0fclient_sequence\x18\x0e \x01(\x04R\x0eclientSequence\x12<\n" +
+	"\aclients\x18\xb4\x01 \x03(\v2!.furrow.steplog.v1.ClientPositionR\aclients\x12$\n" +
+	"\rcovered_count\x18\xb5\x01 \x01(\x04R\fcoveredCount\"I\n" +
+	"\x0eClientPosition\x12\x1b\n" +
+	"\tname_hash\x18\x01 \x01(\aR\bnameHash\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"n\n" +
 	"\rProducerFence\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\n" +
@@ -2658,7 +2753,7 @@ func file_furrow_steplog_v1_steplog_proto_rawDescGZIP() []byte {
 }
 
 var file_furrow_steplog_v1_steplog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_furrow_steplog_v1_steplog_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_furrow_steplog_v1_steplog_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_furrow_steplog_v1_steplog_proto_goTypes = []any{
 	(CodeKind)(0),               // 0: furrow.steplog.v1.CodeKind
 	(ImportPhase)(0),            // 1: furrow.steplog.v1.ImportPhase
@@ -2672,73 +2767,75 @@ var file_furrow_steplog_v1_steplog_proto_goTypes = []any{
 	(*LayoutReaders)(nil),       // 9: furrow.steplog.v1.LayoutReaders
 	(*Input)(nil),               // 10: furrow.steplog.v1.Input
 	(*Producer)(nil),            // 11: furrow.steplog.v1.Producer
-	(*ProducerFence)(nil),       // 12: furrow.steplog.v1.ProducerFence
-	(*Published)(nil),           // 13: furrow.steplog.v1.Published
-	(*RecordedValue)(nil),       // 14: furrow.steplog.v1.RecordedValue
-	(*Output)(nil),              // 15: furrow.steplog.v1.Output
-	(*Route)(nil),               // 16: furrow.steplog.v1.Route
-	(*TimerChange)(nil),         // 17: furrow.steplog.v1.TimerChange
-	(*Timer)(nil),               // 18: furrow.steplog.v1.Timer
-	(*Cursor)(nil),              // 19: furrow.steplog.v1.Cursor
-	(*Failure)(nil),             // 20: furrow.steplog.v1.Failure
-	(*Checkpoint)(nil),          // 21: furrow.steplog.v1.Checkpoint
-	(*SnapshotChunk)(nil),       // 22: furrow.steplog.v1.SnapshotChunk
-	(*EdgePosition)(nil),        // 23: furrow.steplog.v1.EdgePosition
-	(*DeadLetter)(nil),          // 24: furrow.steplog.v1.DeadLetter
-	(*State)(nil),               // 25: furrow.steplog.v1.State
-	(*LayoutReaders_Stage)(nil), // 26: furrow.steplog.v1.LayoutReaders.Stage
-	(v1.ConsumerScope)(0),       // 27: furrow.v1.ConsumerScope
+	(*ClientPosition)(nil),      // 12: furrow.steplog.v1.ClientPosition
+	(*ProducerFence)(nil),       // 13: furrow.steplog.v1.ProducerFence
+	(*Published)(nil),           // 14: furrow.steplog.v1.Published
+	(*RecordedValue)(nil),       // 15: furrow.steplog.v1.RecordedValue
+	(*Output)(nil),              // 16: furrow.steplog.v1.Output
+	(*Route)(nil),               // 17: furrow.steplog.v1.Route
+	(*TimerChange)(nil),         // 18: furrow.steplog.v1.TimerChange
+	(*Timer)(nil),               // 19: furrow.steplog.v1.Timer
+	(*Cursor)(nil),              // 20: furrow.steplog.v1.Cursor
+	(*Failure)(nil),             // 21: furrow.steplog.v1.Failure
+	(*Checkpoint)(nil),          // 22: furrow.steplog.v1.Checkpoint
+	(*SnapshotChunk)(nil),       // 23: furrow.steplog.v1.SnapshotChunk
+	(*EdgePosition)(nil),        // 24: furrow.steplog.v1.EdgePosition
+	(*DeadLetter)(nil),          // 25: furrow.steplog.v1.DeadLetter
+	(*State)(nil),               // 26: furrow.steplog.v1.State
+	(*LayoutReaders_Stage)(nil), // 27: furrow.steplog.v1.LayoutReaders.Stage
+	(v1.ConsumerScope)(0),       // 28: furrow.v1.ConsumerScope
 }
 var file_furrow_steplog_v1_steplog_proto_depIdxs = []int32{
 	4,  // 0: furrow.steplog.v1.Entry.record:type_name -> furrow.steplog.v1.Record
 	3,  // 1: furrow.steplog.v1.Entry.fragment:type_name -> furrow.steplog.v1.Fragment
 	8,  // 2: furrow.steplog.v1.Record.step:type_name -> furrow.steplog.v1.Step
-	21, // 3: furrow.steplog.v1.Record.checkpoint:type_name -> furrow.steplog.v1.Checkpoint
-	22, // 4: furrow.steplog.v1.Record.snapshot_chunk:type_name -> furrow.steplog.v1.SnapshotChunk
-	19, // 5: furrow.steplog.v1.Record.cursor:type_name -> furrow.steplog.v1.Cursor
-	20, // 6: furrow.steplog.v1.Record.failure:type_name -> furrow.steplog.v1.Failure
-	12, // 7: furrow.steplog.v1.Record.producer_fences:type_name -> furrow.steplog.v1.ProducerFence
+	22, // 3: furrow.steplog.v1.Record.checkpoint:type_name -> furrow.steplog.v1.Checkpoint
+	23, // 4: furrow.steplog.v1.Record.snapshot_chunk:type_name -> furrow.steplog.v1.SnapshotChunk
+	20, // 5: furrow.steplog.v1.Record.cursor:type_name -> furrow.steplog.v1.Cursor
+	21, // 6: furrow.steplog.v1.Record.failure:type_name -> furrow.steplog.v1.Failure
+	13, // 7: furrow.steplog.v1.Record.producer_fences:type_name -> furrow.steplog.v1.ProducerFence
 	6,  // 8: furrow.steplog.v1.Record.keyed_writes:type_name -> furrow.steplog.v1.KeyedWrite
 	1,  // 9: furrow.steplog.v1.Record.import_phase:type_name -> furrow.steplog.v1.ImportPhase
 	0,  // 10: furrow.steplog.v1.Record.code_kind:type_name -> furrow.steplog.v1.CodeKind
 	5,  // 11: furrow.steplog.v1.Record.batched_steps:type_name -> furrow.steplog.v1.BatchedStep
 	8,  // 12: furrow.steplog.v1.BatchedStep.step:type_name -> furrow.steplog.v1.Step
 	10, // 13: furrow.steplog.v1.Step.upstream:type_name -> furrow.steplog.v1.Input
-	13, // 14: furrow.steplog.v1.Step.published:type_name -> furrow.steplog.v1.Published
-	18, // 15: furrow.steplog.v1.Step.timer:type_name -> furrow.steplog.v1.Timer
-	14, // 16: furrow.steplog.v1.Step.recorded_values:type_name -> furrow.steplog.v1.RecordedValue
-	15, // 17: furrow.steplog.v1.Step.outputs:type_name -> furrow.steplog.v1.Output
-	17, // 18: furrow.steplog.v1.Step.timer_changes:type_name -> furrow.steplog.v1.TimerChange
+	14, // 14: furrow.steplog.v1.Step.published:type_name -> furrow.steplog.v1.Published
+	19, // 15: furrow.steplog.v1.Step.timer:type_name -> furrow.steplog.v1.Timer
+	15, // 16: furrow.steplog.v1.Step.recorded_values:type_name -> furrow.steplog.v1.RecordedValue
+	16, // 17: furrow.steplog.v1.Step.outputs:type_name -> furrow.steplog.v1.Output
+	18, // 18: furrow.steplog.v1.Step.timer_changes:type_name -> furrow.steplog.v1.TimerChange
 	9,  // 19: furrow.steplog.v1.Step.layout_readers:type_name -> furrow.steplog.v1.LayoutReaders
-	26, // 20: furrow.steplog.v1.LayoutReaders.current:type_name -> furrow.steplog.v1.LayoutReaders.Stage
-	26, // 21: furrow.steplog.v1.LayoutReaders.former:type_name -> furrow.steplog.v1.LayoutReaders.Stage
+	27, // 20: furrow.steplog.v1.LayoutReaders.current:type_name -> furrow.steplog.v1.LayoutReaders.Stage
+	27, // 21: furrow.steplog.v1.LayoutReaders.former:type_name -> furrow.steplog.v1.LayoutReaders.Stage
 	7,  // 22: furrow.steplog.v1.Input.position:type_name -> furrow.steplog.v1.Position
 	11, // 23: furrow.steplog.v1.Producer.request_start:type_name -> furrow.steplog.v1.Producer
-	11, // 24: furrow.steplog.v1.Published.producer:type_name -> furrow.steplog.v1.Producer
-	16, // 25: furrow.steplog.v1.Output.routes:type_name -> furrow.steplog.v1.Route
-	7,  // 26: furrow.steplog.v1.Cursor.position:type_name -> furrow.steplog.v1.Position
-	27, // 27: furrow.steplog.v1.Cursor.scope:type_name -> furrow.v1.ConsumerScope
-	25, // 28: furrow.steplog.v1.Checkpoint.state:type_name -> furrow.steplog.v1.State
-	7,  // 29: furrow.steplog.v1.EdgePosition.position:type_name -> furrow.steplog.v1.Position
-	7,  // 30: furrow.steplog.v1.DeadLetter.position:type_name -> furrow.steplog.v1.Position
-	10, // 31: furrow.steplog.v1.State.inputs:type_name -> furrow.steplog.v1.Input
-	23, // 32: furrow.steplog.v1.State.outputs:type_name -> furrow.steplog.v1.EdgePosition
-	11, // 33: furrow.steplog.v1.State.producers:type_name -> furrow.steplog.v1.Producer
-	18, // 34: furrow.steplog.v1.State.timers:type_name -> furrow.steplog.v1.Timer
-	19, // 35: furrow.steplog.v1.State.cursors:type_name -> furrow.steplog.v1.Cursor
-	23, // 36: furrow.steplog.v1.State.acknowledged:type_name -> furrow.steplog.v1.EdgePosition
-	20, // 37: furrow.steplog.v1.State.failures:type_name -> furrow.steplog.v1.Failure
-	12, // 38: furrow.steplog.v1.State.producer_fences:type_name -> furrow.steplog.v1.ProducerFence
-	23, // 39: furrow.steplog.v1.State.generation_starts:type_name -> furrow.steplog.v1.EdgePosition
-	24, // 40: furrow.steplog.v1.State.dead_letters:type_name -> furrow.steplog.v1.DeadLetter
-	9,  // 41: furrow.steplog.v1.State.layout_readers:type_name -> furrow.steplog.v1.LayoutReaders
-	1,  // 42: furrow.steplog.v1.State.import_phase:type_name -> furrow.steplog.v1.ImportPhase
-	0,  // 43: furrow.steplog.v1.State.code_kind:type_name -> furrow.steplog.v1.CodeKind
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	12, // 24: furrow.steplog.v1.Producer.clients:type_name -> furrow.steplog.v1.ClientPosition
+	11, // 25: furrow.steplog.v1.Published.producer:type_name -> furrow.steplog.v1.Producer
+	17, // 26: furrow.steplog.v1.Output.routes:type_name -> furrow.steplog.v1.Route
+	7,  // 27: furrow.steplog.v1.Cursor.position:type_name -> furrow.steplog.v1.Position
+	28, // 28: furrow.steplog.v1.Cursor.scope:type_name -> furrow.v1.ConsumerScope
+	26, // 29: furrow.steplog.v1.Checkpoint.state:type_name -> furrow.steplog.v1.State
+	7,  // 30: furrow.steplog.v1.EdgePosition.position:type_name -> furrow.steplog.v1.Position
+	7,  // 31: furrow.steplog.v1.DeadLetter.position:type_name -> furrow.steplog.v1.Position
+	10, // 32: furrow.steplog.v1.State.inputs:type_name -> furrow.steplog.v1.Input
+	24, // 33: furrow.steplog.v1.State.outputs:type_name -> furrow.steplog.v1.EdgePosition
+	11, // 34: furrow.steplog.v1.State.producers:type_name -> furrow.steplog.v1.Producer
+	19, // 35: furrow.steplog.v1.State.timers:type_name -> furrow.steplog.v1.Timer
+	20, // 36: furrow.steplog.v1.State.cursors:type_name -> furrow.steplog.v1.Cursor
+	24, // 37: furrow.steplog.v1.State.acknowledged:type_name -> furrow.steplog.v1.EdgePosition
+	21, // 38: furrow.steplog.v1.State.failures:type_name -> furrow.steplog.v1.Failure
+	13, // 39: furrow.steplog.v1.State.producer_fences:type_name -> furrow.steplog.v1.ProducerFence
+	24, // 40: furrow.steplog.v1.State.generation_starts:type_name -> furrow.steplog.v1.EdgePosition
+	25, // 41: furrow.steplog.v1.State.dead_letters:type_name -> furrow.steplog.v1.DeadLetter
+	9,  // 42: furrow.steplog.v1.State.layout_readers:type_name -> furrow.steplog.v1.LayoutReaders
+	1,  // 43: furrow.steplog.v1.State.import_phase:type_name -> furrow.steplog.v1.ImportPhase
+	0,  // 44: furrow.steplog.v1.State.code_kind:type_name -> furrow.steplog.v1.CodeKind
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_furrow_steplog_v1_steplog_proto_init() }
@@ -2761,7 +2858,7 @@ func file_furrow_steplog_v1_steplog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_steplog_v1_steplog_proto_rawDesc), len(file_furrow_steplog_v1_steplog_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
