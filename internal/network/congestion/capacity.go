@@ -24,6 +24,8 @@ type capacity struct {
 	// The rates are in bytes per second. peakRate is the highest that has been acknowledged. limit is the one at
 	// intervalStart, or 0 if there is none.
 	peakRate, limit float64
+	// latestRate was acknowledged in the last interval.
+	latestRate float64
 
 	intervalStart  time.Time
 	interval       time.Duration
@@ -64,7 +66,7 @@ func (c *capacity) finishInterval(now time.Time) {
 		limit = max(limit, ackedRate*min(c.bestDelayRatio, maxGrowthFactor))
 	}
 	*c = capacity{
-		peakRate: peakRate, limit: limit, intervalStart: now, busyUntil: c.busyUntil,
+		peakRate: peakRate, limit: limit, latestRate: ackedRate, intervalStart: now, busyUntil: c.busyUntil,
 		recentAckedBytes: c.recentAckedBytes / 2, recentOverflowBytes: c.recentOverflowBytes / 2,
 	}
 }
@@ -106,4 +108,9 @@ func (c *capacity) computeDelay(now time.Time, burst time.Duration) time.Duratio
 	}
 	c.hasWaited = true
 	return debt - burst/2 // One wakeup then sends several packets.
+}
+
+// estimateLatestRate returns the bytes per second that are being acknowledged.
+func (c *capacity) estimateLatestRate() float64 {
+	return max(c.latestRate, float64(c.ackedBytes)/c.interval.Seconds())
 }

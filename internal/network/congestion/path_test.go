@@ -2,6 +2,7 @@ package congestion
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -16,4 +17,23 @@ func TestUsableWindowIsWhatThePathCanSend(t *testing.T) {
 		}
 		require.Equal(t, path.BytesInFlight(), path.CountUsableWindowBytes())
 	}
+}
+
+func TestBurstsDoNotGrowTheWindowsBeyondTheAcknowledgedRate(t *testing.T) {
+	const roundTripTime, packetTime = 40 * time.Millisecond, 600 * time.Microsecond // 20 Mbit/s
+	now, uplink := time.Now(), NewUplink()
+	path := uplink.NewPath()
+	for range 20 {
+		// A burst fills the windows. Its first packets find an empty queue, and the sender pauses after its last.
+		for path.CanSend(false) {
+			path.SetBytesInFlight(path.BytesInFlight() + packetBytes)
+		}
+		now = now.Add(roundTripTime)
+		for sample := roundTripTime; path.BytesInFlight() > 0; sample += packetTime {
+			now = now.Add(packetTime)
+			path.SetBytesInFlight(path.BytesInFlight() - packetBytes)
+			path.RecordAck(now, packetBytes, sample, sample)
+		}
+	}
+	require.Less(t, path.CountUsableWindowBytes(), 2*initialWindow)
 }

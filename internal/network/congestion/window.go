@@ -35,6 +35,8 @@ type window struct {
 
 	ackedBytes, lostBytes int
 	overflowTime          time.Time
+	// pauseTime is when the window was last less than half full.
+	pauseTime time.Time
 }
 
 func newWindow(now time.Time) window {
@@ -74,6 +76,17 @@ func (w *window) recordAck(now time.Time, roundTripTime time.Duration, delayRati
 	}
 	w.roundStart, w.bestDelayRatio, w.roundBytes, w.isLimited = now, 0, 0, false
 	return true
+}
+
+// boundGrowth follows recordAck. If the sender has just paused, the window grows from oldSize only as far as the
+// acknowledged rate justifies: the first packets of each burst find an empty queue, however large the window is.
+func (w *window) boundGrowth(now time.Time, oldSize, bytesInFlight int, measured *capacity, targetRTT time.Duration) {
+	if bytesInFlight < oldSize/2 {
+		w.pauseTime = now
+	}
+	if now.Sub(w.pauseTime) < 2*measured.interval {
+		w.size = min(w.size, max(oldSize, initialWindow, int(measured.estimateLatestRate()*targetRTT.Seconds()*pacingGain)))
+	}
 }
 
 // resetIfIdle restores the initial size after a second without an acknowledgement.
