@@ -74,7 +74,11 @@ func (c *capacity) finishInterval(now time.Time) {
 // addOverflow records loss behind a long queue, and reports whether it is more than radio noise.
 func (c *capacity) addOverflow(lostBytes int) bool {
 	c.recentOverflowBytes += lostBytes
-	return c.recentOverflowBytes > packetBytes && float64(c.recentOverflowBytes) > heavyLossFraction*float64(c.recentAckedBytes+c.recentOverflowBytes)
+	minBytes, minFraction := packetBytes, heavyLossFraction
+	if c.limit == 0 { // A needless limit lasts long, so the first overflow needs twice the evidence.
+		minBytes, minFraction = 2*minBytes, 2*minFraction
+	}
+	return c.recentOverflowBytes > minBytes && float64(c.recentOverflowBytes) > minFraction*float64(c.recentAckedBytes+c.recentOverflowBytes)
 }
 
 // recordOverflow sets the limit to the highest rate that the bottleneck has carried.

@@ -40,6 +40,9 @@ func (p *Path) ComputeRateDelay(now time.Time, isUrgent bool) time.Duration {
 	return delay
 }
 
+// RecordFade follows a probe that was not answered either. What the next acknowledgement shows to be lost is then no overflow.
+func (p *Path) RecordFade() { p.latestSample = 0 }
+
 // detectOverflow tells overflow from a fade by the delay of the packets around the loss. A probe that reveals the loss of
 // a whole tail finds the queue empty, so the last acknowledgement before it counts too.
 func (p *Path) detectOverflow(lostBytes int, latestRTT time.Duration) {

@@ -93,3 +93,27 @@ func TestBurstsStartAtTheMeasuredRate(t *testing.T) {
 		require.InEpsilon(t, narrowLink.BitsPerSecond/8, flows[0].from.MeasureUplink().BytesPerSecond, 0.7)
 	})
 }
+
+func TestRandomLossAndFadesDoNotLimitTheRate(t *testing.T) {
+	link := degradedLink
+	link.Fades = radio.Fades{MeanInterval: 5 * time.Second, Min: 100 * time.Millisecond, Max: 600 * time.Millisecond}
+	runOnStar(t, link, 20, false, func(t *testing.T, flows []flow, sleep func(time.Duration)) {
+		hub, random := flows[0].from, rand.New(rand.NewPCG(1, 1))
+		busyCount := 0
+		for range 3000 { // two fifths of the capacity
+			name := flows[random.IntN(len(flows))].to.self.Name
+			hub.sendMessage(name, platform.ClassData, 1000+random.IntN(8000))
+			if random.IntN(40) == 0 {
+				hub.sendMessage(name, platform.ClassData, 200<<10)
+			}
+			sleep(10 * time.Millisecond)
+			hub.updatePeer(name, func(p *peer) {
+				if p.path.IsBusy(time.Now()) {
+					busyCount++
+				}
+			})
+		}
+		t.Log("messages that met a limit:", busyCount)
+		require.Less(t, busyCount, 150)
+	})
+}

@@ -98,6 +98,9 @@ func (p *peer) sendProbeIfDue(now time.Time) {
 	copies, copiedBytes := p.selectProbeSpans(now)
 	p.sendProbe(copies, now)
 	t.chargeBudget(now, copiedBytes)
+	if p.isSilent(now) || p.stall.hasFadeEnded {
+		p.path.RecordFade()
+	}
 	p.startStall(now)
 	p.stall.hasFadeEnded = false
 	p.stall.nextProbeTime = now.Add(t.budget.ComputeProbeDelay(now, t.TimeScale(), p.estimateRTT(), p.measureSilence(now)))

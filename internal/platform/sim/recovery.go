@@ -131,6 +131,9 @@ func (p *peer) finishProbe() {
 		p.releaseOverdueTrains(p.estimateRTT())
 		p.dialIfNeeded()
 	default:
+		if p.window.IsStalled() {
+			p.window.RecordFade()
+		}
 		p.window.SetStalled(true)
 		p.expireMessages()
 		p.scheduleProbe()
