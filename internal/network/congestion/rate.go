@@ -12,6 +12,11 @@ func (u *Uplink) EstimateRate(now time.Time, roundTripTime time.Duration) int64 
 	return int64(rate)
 }
 
+// AttributeToUplink returns the part of unsentBytes that waits for the uplink. The rest waits for the peer's slower link.
+func (p *Path) AttributeToUplink(unsentBytes int) int {
+	return int(float64(unsentBytes) * min(1, 2*float64(p.window.size)/float64(p.uplink.window.size)))
+}
+
 // IsBusy reports whether the path or the uplink is still sending earlier bytes at its measured rate.
 func (p *Path) IsBusy(now time.Time) bool {
 	return p.capacity.busyUntil.After(now) || p.uplink.capacity.busyUntil.After(now)

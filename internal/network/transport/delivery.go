@@ -16,7 +16,7 @@ func (t *Transport) MeasureUplink() platform.Uplink {
 			continue
 		}
 		for id := range laneBulk {
-			unsentBytes += p.lanes[id].countUnsentBytes()
+			unsentBytes += p.path.AttributeToUplink(p.lanes[id].countUnsentBytes())
 		}
 	}
 	uplink.Backlog = uplink.ComputeSendTime(int64(unsentBytes))

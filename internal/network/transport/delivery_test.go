@@ -49,3 +49,20 @@ func TestUplinkIsBehindOnlyUnderOverload(t *testing.T) {
 		require.False(t, a.MeasureUplink().IsBehind())
 	})
 }
+
+func TestSlowPeerDoesNotPutTheUplinkBehind(t *testing.T) {
+	runOnStar(t, fieldLink, 3, false, func(t *testing.T, flows []flow, sleep func(time.Duration)) {
+		hub, slowPeer, slowLink := flows[0].from, flows[0].to, fieldLink
+		slowLink.BitsPerSecond = 500e3
+		slowPeer.radio.SetConditions(slowLink)
+		for range 10 {
+			hub.sendMessage(slowPeer.self.Name, platform.ClassData, 100<<10)
+		}
+		for stepIndex := range 200 {
+			hub.sendMessage(flows[1+stepIndex%2].to.self.Name, platform.ClassData, 4096)
+			sleep(20 * time.Millisecond)
+		}
+		require.Greater(t, hub.QueuedBytes(slowPeer.self.Name), 700<<10)
+		require.False(t, hub.MeasureUplink().IsBehind())
+	})
+}

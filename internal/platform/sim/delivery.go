@@ -18,7 +18,7 @@ func (n *network) MeasureUplink() platform.Uplink {
 	for _, class := range []platform.Class{platform.ClassUrgent, platform.ClassData} {
 		for _, p := range n.waitingPeers[class] {
 			if !p.window.IsStalled() && !p.isPaused && p.hasSession() {
-				unsentBytes += p.lanes[class].unsentBytes
+				unsentBytes += p.window.AttributeToUplink(p.lanes[class].unsentBytes)
 			}
 		}
 	}
