@@ -27,6 +27,12 @@ const (
 	budgetBurst      = 64
 )
 
+// RouteRepairTimeout is how long a mesh may need to route around a failed link.
+const RouteRepairTimeout = 3 * time.Second
+
+// minUnroutedPeerCount is more peers than fades and single failures silence at once.
+const minUnroutedPeerCount = 3
+
 // Budget paces all optional work of one node, so that delay cannot start the work that causes more delay.
 //
 // It is a token bucket that refills in proportion to the time scale. It admits no optional work while the node is behind,
@@ -36,11 +42,13 @@ type Budget struct {
 	network Network
 	// refillTime is when the bucket will be full, and recoveryTime when the node stops counting as behind.
 	refillTime, recoveryTime time.Duration
+	// routeRepairTime is when the node stops waiting for routes.
+	routeRepairTime time.Duration
 }
 
 // NewBudget returns a full Budget.
 func NewBudget(clock Clock, network Network) *Budget {
-	return &Budget{clock: clock, network: network, refillTime: clock.Now(), recoveryTime: clock.Now()}
+	return &Budget{clock: clock, network: network, refillTime: clock.Now(), recoveryTime: clock.Now(), routeRepairTime: clock.Now()}
 }
 
 // IsBehind reports whether this node's own CPU or link has a standing queue, or had one at a call within the last
@@ -53,9 +61,22 @@ func (b *Budget) IsBehind() bool {
 	return now < b.recoveryTime
 }
 
-// AdmitOptional charges work and returns true, unless the node is behind or the budget is spent. A caller that is refused
-// checks after RetryDelay whether the work is still useful.
-func (b *Budget) AdmitOptional(work Work) bool { return !b.IsBehind() && b.charge(work, budgetBurst) }
+// AwaitsRoutes reports whether several peers have recently fallen silent together, or had at a call within the last failure
+// timeout. The likely cause is a failed link of the mesh or a fade of this node. Both end before any remedy would, so such a
+// silence justifies none without a verdict, until RouteRepairTimeout.
+func (b *Budget) AwaitsRoutes() bool {
+	now, timeout := b.clock.Now(), b.network.TimeScale().FailureTimeout()
+	if b.network.CountSilentPeers(timeout/2, RouteRepairTimeout) >= minUnroutedPeerCount {
+		b.routeRepairTime = now + timeout
+	}
+	return now < b.routeRepairTime
+}
+
+// AdmitOptional charges work and returns true, unless the node is behind, awaits routes or has spent its budget. A caller that
+// is refused checks after RetryDelay whether the work is still useful.
+func (b *Budget) AdmitOptional(work Work) bool {
+	return !b.IsBehind() && !b.AwaitsRoutes() && b.charge(work, budgetBurst)
+}
 
 // AdmitRepair is AdmitOptional for a repair that restores redundancy, which is paced but never deferred. It is admitted
 // while the node is behind, and may overdraw the budget by a second burst, which optional work then has to wait for.

@@ -14,6 +14,7 @@ type budgetEnv struct {
 	Clock
 	Network
 	now, inboxDelay time.Duration
+	silentPeerCount int
 	scale           timescale.Scale
 }
 
@@ -22,6 +23,8 @@ func (e *budgetEnv) QueueDelay() time.Duration  { return 0 }
 func (e *budgetEnv) InboxDelay() time.Duration  { return e.inboxDelay }
 func (e *budgetEnv) MeasureUplink() Uplink      { return Uplink{} }
 func (e *budgetEnv) TimeScale() timescale.Scale { return e.scale }
+
+func (e *budgetEnv) CountSilentPeers(_, _ time.Duration) int { return e.silentPeerCount }
 
 func countAdmissions(admit func(Work) bool) (count int) {
 	for admit(WorkDial) {
@@ -55,4 +58,16 @@ func TestBudgetAdmitsOnlyRepairsWhileNodeIsBehind(t *testing.T) {
 	env.now++
 	require.Equal(t, budgetBurst, countAdmissions(budget.AdmitOptional))
 	require.Equal(t, budgetBurst, countAdmissions(budget.AdmitRepair), "optional work must leave a burst for repairs")
+}
+
+func TestBudgetAdmitsOnlyRepairsWhileSeveralPeersAreSilent(t *testing.T) {
+	t.Parallel()
+	env := &budgetEnv{silentPeerCount: minUnroutedPeerCount}
+	budget := NewBudget(env, env)
+	require.False(t, budget.AdmitOptional(WorkRelaySearch))
+	require.True(t, budget.AdmitRepair(WorkFollowerChange))
+	require.False(t, budget.IsBehind())
+
+	env.now, env.silentPeerCount = timescale.BaseTimeout, minUnroutedPeerCount-1
+	require.True(t, budget.AdmitOptional(WorkRelaySearch))
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"time"
 
 	"furrow.example/furrow/internal/platform"
 )
@@ -56,4 +57,13 @@ func (p *peer) startSilence() {
 // endSilence records an acknowledgement.
 func (p *peer) endSilence() {
 	p.isSilent, p.silenceStart = !p.isIdle(), p.world.now
+}
+
+func (n *network) CountSilentPeers(minSilence, maxSilence time.Duration) (count int) {
+	for _, p := range n.peers {
+		if silence := n.world.now - p.silenceStart; p.isSilent && silence >= minSilence && silence < maxSilence {
+			count++
+		}
+	}
+	return count
 }

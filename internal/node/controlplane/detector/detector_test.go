@@ -331,7 +331,7 @@ func TestMinorityOfVotersDoesNotRaiseTheTimeoutOfTheOthers(t *testing.T) {
 		fleet.RunFor(100 * time.Millisecond)
 		require.Less(t, fleet.detectors["n008"].timing.getTimeout(), 350*time.Millisecond)
 	}
-	require.Equal(t, 1200*time.Millisecond, fleet.detectors["n000"].timing.getTimeout())
+	require.Equal(t, 1250*time.Millisecond, fleet.detectors["n000"].timing.getTimeout())
 }
 
 func TestFleetThatLacksCPUTimeEvictsNobodyAndThenDetectsQuickly(t *testing.T) {

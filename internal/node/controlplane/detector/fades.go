@@ -79,7 +79,7 @@ func (h fadeHistory) estimateTimeout(presentTimeout time.Duration) time.Duration
 	}
 	longest := descending[outlierCount]
 	// Few samples understate the longest fade, by about this much if the durations are uniform.
-	samplingMargin := max(0, longest-minToleratedFade) / time.Duration(len(fades))
+	samplingMargin := 2 * max(0, longest-minToleratedFade) / time.Duration(len(fades))
 	return min(longest*11/10+samplingMargin, fades.estimateRecentTimeout())
 }
 

@@ -50,3 +50,31 @@ func handleProbeRequest(env platform.Env, from ident.Member, request *detectorpb
 		sendDatagram(env, &detectorpb.Envelope{Message: &detectorpb.Envelope_Probe{Probe: probe}}, suspect.Name)
 	}
 }
+
+// routeEvidence holds the proof that routes have failed: two suspects have answered other nodes before this decider. When a
+// fade ends, the decider's own probes are answered first.
+type routeEvidence struct {
+	lastSuspect string
+	lastReplyAt time.Duration
+	// failedUntil is when the routes should have been repaired.
+	failedUntil time.Duration
+}
+
+// recordIndirectReply passes a new proof on to the other voters, which may reach no node that hears their suspects.
+func (d *decider) recordIndirectReply(suspect string, now time.Duration) {
+	e := &d.routes
+	if e.lastSuspect != "" && e.lastSuspect != suspect && now-e.lastReplyAt < platform.RouteRepairTimeout && !e.haveFailed(now) {
+		d.env.Logger.Info("routes have failed", "node", suspect)
+		notice := &detectorpb.Envelope{Message: &detectorpb.Envelope_RouteFailure{RouteFailure: &detectorpb.RouteFailure{}}}
+		sendDatagram(d.env, notice, RankVoters(d.state, d.env.Self.Name)...)
+		e.recordFailure(now)
+	}
+	e.lastSuspect, e.lastReplyAt = suspect, now
+}
+
+func (e *routeEvidence) recordFailure(now time.Duration) {
+	e.failedUntil = now + platform.RouteRepairTimeout
+}
+
+// haveFailed reports whether a suspect may be silent only for lack of a route, even if no node within reach hears it.
+func (e *routeEvidence) haveFailed(now time.Duration) bool { return now < e.failedUntil }

@@ -12,7 +12,7 @@ type phase uint8
 
 const (
 	phaseOpen phase = iota
-	// phaseSuspected follows the Suspected notice.
+	// phaseSuspected checks for a majority, and sends the Suspected notice if the evidence suffices.
 	phaseSuspected
 	// phaseDecided follows the verdict. Probing continues, to measure the silence if the verdict was false.
 	phaseDecided
@@ -33,14 +33,16 @@ type accusation struct {
 type investigation struct {
 	node *controlstate.Node
 	// rank is the number of deciders that act before this one.
-	rank     int
-	phase    phase
-	openedAt time.Duration
+	rank        int
+	phase       phase
+	isAnnounced bool
+	openedAt    time.Duration
 	// closeAt is when a decided or refuted investigation is forgotten.
 	closeAt time.Duration
 
 	nextProbeAt  time.Duration
 	nextReportAt time.Duration
+	forwardCount int
 	// These schedule the probes by other nodes. See indirect.go.
 	hasRequestedProbes               bool
 	nextRequestAt, earliestVerdictAt time.Duration
@@ -66,6 +68,7 @@ type thresholds struct {
 	responseTime, jitterAllowance time.Duration
 	// probeInterval separates the decider's ticks.
 	probeInterval time.Duration
+	isLossy       bool
 }
 
 func (i *investigation) findAccusation(accuser string) int {
@@ -126,6 +129,15 @@ func (i *investigation) supportsSuspicion(now time.Duration, limits thresholds) 
 	return i.isAccusedNow(now) && isCorroborated && i.getSilence(now) >= limits.suspicionTimeout
 }
 
+// supportsAnnouncement reports whether the suspect's standbys should prepare their takeovers, which costs each a claim and a
+// copy of the recent inputs. If there are many suspects, and several observers have not reported this one, probably only
+// routes have failed.
+func (i *investigation) supportsAnnouncement(now time.Duration, limits thresholds, suspectCount int) bool {
+	return i.getSilence(now) >= limits.suspicionTimeout &&
+		(suspectCount <= maxObserverCount || len(i.accusations) >= i.observerCount-1 ||
+			i.getSilence(now) >= limits.timeout && now >= i.earliestVerdictAt)
+}
+
 // supportsVerdict reports whether the silence has outlasted the timeout, and is still being reported.
 func (i *investigation) supportsVerdict(now time.Duration, limits thresholds) bool {
 	// A later decider leaves the notice of an earlier one time to arrive.
@@ -134,7 +146,7 @@ func (i *investigation) supportsVerdict(now time.Duration, limits thresholds) bo
 	if i.countAccusers(now) < 2 {
 		probingTime *= 2
 	}
-	return i.isAccused && now-i.accusedAt <= i.heartbeatInterval && now >= i.earliestVerdictAt &&
+	return i.isAccused && now-i.accusedAt <= i.heartbeatInterval && (!i.hasRequestedProbes || now >= i.earliestVerdictAt+rankDelay) &&
 		now-i.accusedSince >= probingTime+rankDelay && i.getSilence(now) >= limits.timeout+rankDelay
 }
 
@@ -145,7 +157,7 @@ func (i *investigation) computeProbeDelay(now time.Duration, limits thresholds, 
 	switch {
 	case isFailed || !i.isAccusedNow(now):
 		return max(4*limits.probeInterval, limits.responseTime*3/2, silence/(2*backoffDivisor))
-	case silence < limits.timeout*2/3-limits.responseTime:
+	case silence < limits.timeout*2/3-limits.responseTime && !limits.isLossy:
 		return 4 * limits.probeInterval
 	}
 	return limits.probeInterval

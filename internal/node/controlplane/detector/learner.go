@@ -11,8 +11,7 @@ import (
 const (
 	// learnerSubject ranks the voters that learn the fade timeout. No node can have this name.
 	learnerSubject = "/fades"
-	// A sample is long if it exceeds two thirds of the fade timeout. That timeout falls when no long sample has arrived for
-	// quietGapCount times their mean gap, and for minQuietDuration.
+	// Samples have ceased when none has arrived for quietGapCount times their mean gap, and for minQuietDuration.
 	quietGapCount    = 10
 	minQuietDuration = 30 * time.Second
 )
@@ -26,16 +25,27 @@ type fadeLearner struct {
 	timing  *timing
 	history fadeHistory
 
-	// quietSince is the time of the last long sample or such a fall, or the last time at which this node was no learner.
-	quietSince    time.Duration
-	quietDuration time.Duration
-	isProposing   bool
+	// The fade timeout falls when all samples cease, or those that exceed two thirds of it.
+	allSamples, longSamples sampleWatch
+	isProposing             bool
 }
 
-func newFadeLearner(env platform.Env, control Control, timing *timing) *fadeLearner {
-	return &fadeLearner{
-		env: env, control: control, state: control.State(), timing: timing, quietSince: env.Clock.Now(), quietDuration: maxSampleAge / 2,
+// sampleWatch notices that a kind of sample has ceased.
+type sampleWatch struct{ quietSince, quietDuration time.Duration }
+
+// recordSample takes the samples of the kind, of which the last has just arrived.
+func (w *sampleWatch) recordSample(samples fadeHistory, now time.Duration) {
+	if w.quietSince = now; len(samples) > 1 {
+		meanGap := (now - samples[0].endedAt) / time.Duration(len(samples)-1)
+		w.quietDuration = min(max(minQuietDuration, quietGapCount*meanGap), maxSampleAge)
 	}
+}
+
+func (w *sampleWatch) hasCeased(now time.Duration) bool { return now-w.quietSince >= w.quietDuration }
+
+func newFadeLearner(env platform.Env, control Control, timing *timing) *fadeLearner {
+	watch := sampleWatch{quietSince: env.Clock.Now(), quietDuration: maxSampleAge / 2}
+	return &fadeLearner{env: env, control: control, state: control.State(), timing: timing, allSamples: watch, longSamples: watch}
 }
 
 func listFadeLearners(state *controlstate.State) []string {
@@ -50,12 +60,8 @@ func (l *fadeLearner) addSample(name string, duration time.Duration) {
 	sample := silenceSample{name: name, duration: duration, endedAt: now}
 	l.history.addSample(sample)
 	isShort := func(sample silenceSample) bool { return sample.duration < l.state.FadeTimeout()*2/3 }
-	if !isShort(sample) {
-		l.quietSince = now
-		if long := slices.DeleteFunc(slices.Clone(l.history), isShort); len(long) > 1 {
-			meanGap := (now - long[0].endedAt) / time.Duration(len(long)-1)
-			l.quietDuration = min(max(minQuietDuration, quietGapCount*meanGap), maxSampleAge)
-		}
+	if l.allSamples.recordSample(l.history, now); !isShort(sample) {
+		l.longSamples.recordSample(slices.DeleteFunc(slices.Clone(l.history), isShort), now)
 	}
 	l.reviewTimeout(now)
 }
@@ -64,7 +70,7 @@ func (l *fadeLearner) addSample(name string, duration time.Duration) {
 func (l *fadeLearner) reviewTimeout(now time.Duration) {
 	rank := slices.Index(listFadeLearners(l.state), l.env.Self.Name)
 	if rank < 0 {
-		l.history, l.quietSince = nil, now
+		l.history, l.allSamples.quietSince, l.longSamples.quietSince = nil, now, now
 		return
 	}
 	l.history.deleteExpired(now)
@@ -74,10 +80,15 @@ func (l *fadeLearner) reviewTimeout(now time.Duration) {
 		expected = max(expected, current)
 	}
 	// Fades below half the timeout are not reported, so the absence of samples justifies no shorter value than that.
-	if now-l.quietSince >= l.quietDuration {
-		l.history = slices.DeleteFunc(l.history, func(sample silenceSample) bool { return sample.endedAt <= l.quietSince })
-		expected, l.quietSince = max(current/2, l.history.estimateRecentTimeout()), now
-		l.quietDuration = max(minQuietDuration, l.quietDuration/2)
+	if l.allSamples.hasCeased(now) || l.longSamples.hasCeased(now) {
+		quietSince := l.longSamples.quietSince
+		if l.allSamples.hasCeased(now) {
+			quietSince = now
+		}
+		l.history = slices.DeleteFunc(l.history, func(sample silenceSample) bool { return sample.endedAt <= quietSince })
+		expected = max(current/2, l.history.estimateRecentTimeout())
+		l.allSamples.quietSince = now
+		l.longSamples = sampleWatch{quietSince: now, quietDuration: l.allSamples.quietDuration}
 	}
 	if expected <= minToleratedFade {
 		expected = 0

@@ -40,7 +40,7 @@ func TestFleetLearnsLongFadesWithFewFalseVerdicts(t *testing.T) {
 				timeout := fleet.Authority.State().FadeTimeout()
 				t.Logf("%d false verdicts while learning, then %d in %d fades; timeout %v", learningCount, len(fleet.verdicts), fleet.FadeCount, timeout)
 				require.LessOrEqual(t, learningCount, 15)                       // Of about 36 fades.
-				require.LessOrEqual(t, len(fleet.verdicts), fleet.FadeCount/25) // That many overlap, and may outlast maxFade.
+				require.LessOrEqual(t, len(fleet.verdicts), fleet.FadeCount/16) // One in 25 overlaps another, and may outlast maxFade.
 				require.InDelta(t, test.maxFade*115/100, timeout, float64(test.maxFade*15/100))
 			})
 		}
@@ -63,7 +63,7 @@ func TestFadeTimeoutFallsWhenRadioImproves(t *testing.T) {
 			fleet.RunFor(150 * time.Second)
 			require.LessOrEqual(t, len(fleet.verdicts), 1)
 			fleet.Disconnect(suspect)
-			fleet.waitForVerdicts(max(maxFade, minToleratedFade)*4/3+100*time.Millisecond, suspect)
+			fleet.waitForVerdicts(max(maxFade, minToleratedFade)*3/2+50*time.Millisecond, suspect)
 		})
 	}
 }

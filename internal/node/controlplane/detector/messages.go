@@ -37,8 +37,8 @@ func newFade(name string, duration time.Duration) *detectorpb.Envelope {
 	return &detectorpb.Envelope{Message: &detectorpb.Envelope_Fade{Fade: fade}}
 }
 
-func newRefutation(suspect ident.Member) *detectorpb.Envelope {
-	refutation := &detectorpb.Refutation{Suspect: suspect.Encode()}
+func newRefutation(suspect ident.Member, isIndirect bool) *detectorpb.Envelope {
+	refutation := &detectorpb.Refutation{Suspect: suspect.Encode(), IsIndirect: isIndirect}
 	return &detectorpb.Envelope{Message: &detectorpb.Envelope_Refutation{Refutation: refutation}}
 }
 

@@ -28,6 +28,8 @@ func TestFailedBackhaulLinkCausesNoVerdict(t *testing.T) {
 		fleet.Heal()
 		fleet.RunFor(5 * time.Second)
 		require.Empty(t, fleet.listFailedNames(), "seed %d", seed)
+		fleet.Disconnect(suspect)
+		fleet.waitForVerdicts(500*time.Millisecond, suspect)
 		require.Less(t, fleet.getLongestTimeout(), 400*time.Millisecond, "seed %d", seed)
 	}
 }

@@ -24,7 +24,7 @@ func TestLearnedTimeoutForgetsAnEpisodeOfLongSilences(t *testing.T) {
 	}
 	addSilences(10, 600*time.Millisecond)
 	addSilences(recentSampleCount-1, 300*time.Millisecond)
-	require.Equal(t, 660*time.Millisecond+300*time.Millisecond/29, estimate.learnedTimeout)
+	require.Equal(t, 660*time.Millisecond+600*time.Millisecond/29, estimate.learnedTimeout)
 
 	addSilences(1, 300*time.Millisecond)
 	require.Equal(t, 375*time.Millisecond, estimate.learnedTimeout)

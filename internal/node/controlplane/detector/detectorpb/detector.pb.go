@@ -35,6 +35,7 @@ type Envelope struct {
 	//	*Envelope_Notice
 	//	*Envelope_Fade
 	//	*Envelope_ProbeRequest
+	//	*Envelope_RouteFailure
 	Message       isEnvelope_Message `protobuf_oneof:"message"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -149,6 +150,15 @@ func (x *Envelope) GetProbeRequest() *ProbeRequest {
 	return nil
 }
 
+func (x *Envelope) GetRouteFailure() *RouteFailure {
+	if x != nil {
+		if x, ok := x.Message.(*Envelope_RouteFailure); ok {
+			return x.RouteFailure
+		}
+	}
+	return nil
+}
+
 type isEnvelope_Message interface {
 	isEnvelope_Message()
 }
@@ -186,6 +196,10 @@ type Envelope_ProbeRequest struct {
 	ProbeRequest *ProbeRequest `protobuf:"bytes,101,opt,name=probe_request,json=probeRequest,proto3,oneof"`
 }
 
+type Envelope_RouteFailure struct {
+	RouteFailure *RouteFailure `protobuf:"bytes,102,opt,name=route_failure,json=routeFailure,proto3,oneof"`
+}
+
 func (*Envelope_Heartbeat) isEnvelope_Message() {}
 
 func (*Envelope_Report) isEnvelope_Message() {}
@@ -201,6 +215,8 @@ func (*Envelope_Notice) isEnvelope_Message() {}
 func (*Envelope_Fade) isEnvelope_Message() {}
 
 func (*Envelope_ProbeRequest) isEnvelope_Message() {}
+
+func (*Envelope_RouteFailure) isEnvelope_Message() {}
 
 // Heartbeat goes from a node to one of its observers.
 type Heartbeat struct {
@@ -340,8 +356,10 @@ func (x *Report) GetReportIntervalMs() uint32 {
 
 // Refutation tells a decider that the sender has just heard the suspect.
 type Refutation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Suspect       *identpb.Member        `protobuf:"bytes,1,opt,name=suspect,proto3" json:"suspect,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Suspect *identpb.Member        `protobuf:"bytes,1,opt,name=suspect,proto3" json:"suspect,omitempty"`
+	// Whether the suspect has answered the probe of a ProbeRequest, and not that of the decider.
+	IsIndirect    bool `protobuf:"varint,100,opt,name=is_indirect,json=isIndirect,proto3" json:"is_indirect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -381,6 +399,13 @@ func (x *Refutation) GetSuspect() *identpb.Member {
 		return x.Suspect
 	}
 	return nil
+}
+
+func (x *Refutation) GetIsIndirect() bool {
+	if x != nil {
+		return x.IsIndirect
+	}
+	return false
 }
 
 // Fade tells the voters that learn the fade timeout of a silence that has just ended.
@@ -481,6 +506,43 @@ func (x *ProbeRequest) GetSuspect() *identpb.Member {
 	return nil
 }
 
+// RouteFailure tells the other voters that the sender has proof of failed routes.
+type RouteFailure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RouteFailure) Reset() {
+	*x = RouteFailure{}
+	mi := &file_furrow_detector_v1_detector_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RouteFailure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RouteFailure) ProtoMessage() {}
+
+func (x *RouteFailure) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_detector_v1_detector_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RouteFailure.ProtoReflect.Descriptor instead.
+func (*RouteFailure) Descriptor() ([]byte, []int) {
+	return file_furrow_detector_v1_detector_proto_rawDescGZIP(), []int{6}
+}
+
 // Probe asks for a ProbeReply.
 type Probe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -496,7 +558,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_furrow_detector_v1_detector_proto_msgTypes[6]
+	mi := &file_furrow_detector_v1_detector_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +570,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_detector_v1_detector_proto_msgTypes[6]
+	mi := &file_furrow_detector_v1_detector_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +583,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_furrow_detector_v1_detector_proto_rawDescGZIP(), []int{6}
+	return file_furrow_detector_v1_detector_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Probe) GetIncarnation() uint64 {
@@ -559,7 +621,7 @@ type ProbeReply struct {
 
 func (x *ProbeReply) Reset() {
 	*x = ProbeReply{}
-	mi := &file_furrow_detector_v1_detector_proto_msgTypes[7]
+	mi := &file_furrow_detector_v1_detector_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +633,7 @@ func (x *ProbeReply) String() string {
 func (*ProbeReply) ProtoMessage() {}
 
 func (x *ProbeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_detector_v1_detector_proto_msgTypes[7]
+	mi := &file_furrow_detector_v1_detector_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +646,7 @@ func (x *ProbeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeReply.ProtoReflect.Descriptor instead.
 func (*ProbeReply) Descriptor() ([]byte, []int) {
-	return file_furrow_detector_v1_detector_proto_rawDescGZIP(), []int{7}
+	return file_furrow_detector_v1_detector_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ProbeReply) GetIncarnation() uint64 {
@@ -616,7 +678,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_furrow_detector_v1_detector_proto_msgTypes[8]
+	mi := &file_furrow_detector_v1_detector_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +690,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_detector_v1_detector_proto_msgTypes[8]
+	mi := &file_furrow_detector_v1_detector_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +703,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_furrow_detector_v1_detector_proto_rawDescGZIP(), []int{8}
+	return file_furrow_detector_v1_detector_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Notice) GetMember() *identpb.Member {
@@ -676,7 +738,7 @@ var File_furrow_detector_v1_detector_proto protoreflect.FileDescriptor
 
 const file_furrow_detector_v1_detector_proto_rawDesc = "" +
 	"\n" +
-	"!furrow/detector/v1/detector.proto\x12\x12furrow.detector.v1\x1a\x1bfurrow/ident/v1/ident.proto\"\xf1\x03\n" +
+	"!furrow/detector/v1/detector.proto\x12\x12furrow.detector.v1\x1a\x1bfurrow/ident/v1/ident.proto\"\xba\x04\n" +
 	"\bEnvelope\x12=\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1d.furrow.detector.v1.HeartbeatH\x00R\theartbeat\x124\n" +
 	"\x06report\x18\x02 \x01(\v2\x1a.furrow.detector.v1.ReportH\x00R\x06report\x12@\n" +
@@ -688,7 +750,8 @@ const file_furrow_detector_v1_detector_proto_rawDesc = "" +
 	"probeReply\x124\n" +
 	"\x06notice\x18\x06 \x01(\v2\x1a.furrow.detector.v1.NoticeH\x00R\x06notice\x12.\n" +
 	"\x04fade\x18d \x01(\v2\x18.furrow.detector.v1.FadeH\x00R\x04fade\x12G\n" +
-	"\rprobe_request\x18e \x01(\v2 .furrow.detector.v1.ProbeRequestH\x00R\fprobeRequestB\t\n" +
+	"\rprobe_request\x18e \x01(\v2 .furrow.detector.v1.ProbeRequestH\x00R\fprobeRequest\x12G\n" +
+	"\rroute_failure\x18f \x01(\v2 .furrow.detector.v1.RouteFailureH\x00R\frouteFailureB\t\n" +
 	"\amessage\"S\n" +
 	"\tHeartbeat\x12%\n" +
 	"\x0eobserver_count\x18\x01 \x01(\rR\robserverCount\x12\x1f\n" +
@@ -700,16 +763,19 @@ const file_furrow_detector_v1_detector_proto_rawDesc = "" +
 	"silence_ms\x18\x02 \x01(\rR\tsilenceMs\x12%\n" +
 	"\x0eobserver_count\x18\x03 \x01(\rR\robserverCount\x122\n" +
 	"\x15heartbeat_interval_ms\x18d \x01(\rR\x13heartbeatIntervalMs\x12,\n" +
-	"\x12report_interval_ms\x18e \x01(\rR\x10reportIntervalMs\"?\n" +
+	"\x12report_interval_ms\x18e \x01(\rR\x10reportIntervalMs\"`\n" +
 	"\n" +
 	"Refutation\x121\n" +
-	"\asuspect\x18\x01 \x01(\v2\x17.furrow.ident.v1.MemberR\asuspect\";\n" +
+	"\asuspect\x18\x01 \x01(\v2\x17.furrow.ident.v1.MemberR\asuspect\x12\x1f\n" +
+	"\vis_indirect\x18d \x01(\bR\n" +
+	"isIndirect\";\n" +
 	"\x04Fade\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\rR\n" +
 	"durationMs\"A\n" +
 	"\fProbeRequest\x121\n" +
-	"\asuspect\x18\x01 \x01(\v2\x17.furrow.ident.v1.MemberR\asuspect\"u\n" +
+	"\asuspect\x18\x01 \x01(\v2\x17.furrow.ident.v1.MemberR\asuspect\"\x0e\n" +
+	"\fRouteFailure\"u\n" +
 	"\x05Probe\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12,\n" +
 	"\x12learned_timeout_ms\x18\x02 \x01(\rR\x10learnedTimeoutMs\x12\x1c\n" +
@@ -738,7 +804,7 @@ func file_furrow_detector_v1_detector_proto_rawDescGZIP() []byte {
 	return file_furrow_detector_v1_detector_proto_rawDescData
 }
 
-var file_furrow_detector_v1_detector_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_furrow_detector_v1_detector_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_furrow_detector_v1_detector_proto_goTypes = []any{
 	(*Envelope)(nil),       // 0: furrow.detector.v1.Envelope
 	(*Heartbeat)(nil),      // 1: furrow.detector.v1.Heartbeat
@@ -746,29 +812,31 @@ var file_furrow_detector_v1_detector_proto_goTypes = []any{
 	(*Refutation)(nil),     // 3: furrow.detector.v1.Refutation
 	(*Fade)(nil),           // 4: furrow.detector.v1.Fade
 	(*ProbeRequest)(nil),   // 5: furrow.detector.v1.ProbeRequest
-	(*Probe)(nil),          // 6: furrow.detector.v1.Probe
-	(*ProbeReply)(nil),     // 7: furrow.detector.v1.ProbeReply
-	(*Notice)(nil),         // 8: furrow.detector.v1.Notice
-	(*identpb.Member)(nil), // 9: furrow.ident.v1.Member
+	(*RouteFailure)(nil),   // 6: furrow.detector.v1.RouteFailure
+	(*Probe)(nil),          // 7: furrow.detector.v1.Probe
+	(*ProbeReply)(nil),     // 8: furrow.detector.v1.ProbeReply
+	(*Notice)(nil),         // 9: furrow.detector.v1.Notice
+	(*identpb.Member)(nil), // 10: furrow.ident.v1.Member
 }
 var file_furrow_detector_v1_detector_proto_depIdxs = []int32{
 	1,  // 0: furrow.detector.v1.Envelope.heartbeat:type_name -> furrow.detector.v1.Heartbeat
 	2,  // 1: furrow.detector.v1.Envelope.report:type_name -> furrow.detector.v1.Report
 	3,  // 2: furrow.detector.v1.Envelope.refutation:type_name -> furrow.detector.v1.Refutation
-	6,  // 3: furrow.detector.v1.Envelope.probe:type_name -> furrow.detector.v1.Probe
-	7,  // 4: furrow.detector.v1.Envelope.probe_reply:type_name -> furrow.detector.v1.ProbeReply
-	8,  // 5: furrow.detector.v1.Envelope.notice:type_name -> furrow.detector.v1.Notice
+	7,  // 3: furrow.detector.v1.Envelope.probe:type_name -> furrow.detector.v1.Probe
+	8,  // 4: furrow.detector.v1.Envelope.probe_reply:type_name -> furrow.detector.v1.ProbeReply
+	9,  // 5: furrow.detector.v1.Envelope.notice:type_name -> furrow.detector.v1.Notice
 	4,  // 6: furrow.detector.v1.Envelope.fade:type_name -> furrow.detector.v1.Fade
 	5,  // 7: furrow.detector.v1.Envelope.probe_request:type_name -> furrow.detector.v1.ProbeRequest
-	9,  // 8: furrow.detector.v1.Report.suspect:type_name -> furrow.ident.v1.Member
-	9,  // 9: furrow.detector.v1.Refutation.suspect:type_name -> furrow.ident.v1.Member
-	9,  // 10: furrow.detector.v1.ProbeRequest.suspect:type_name -> furrow.ident.v1.Member
-	9,  // 11: furrow.detector.v1.Notice.member:type_name -> furrow.ident.v1.Member
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	6,  // 8: furrow.detector.v1.Envelope.route_failure:type_name -> furrow.detector.v1.RouteFailure
+	10, // 9: furrow.detector.v1.Report.suspect:type_name -> furrow.ident.v1.Member
+	10, // 10: furrow.detector.v1.Refutation.suspect:type_name -> furrow.ident.v1.Member
+	10, // 11: furrow.detector.v1.ProbeRequest.suspect:type_name -> furrow.ident.v1.Member
+	10, // 12: furrow.detector.v1.Notice.member:type_name -> furrow.ident.v1.Member
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_furrow_detector_v1_detector_proto_init() }
@@ -785,6 +853,7 @@ func file_furrow_detector_v1_detector_proto_init() {
 		(*Envelope_Notice)(nil),
 		(*Envelope_Fade)(nil),
 		(*Envelope_ProbeRequest)(nil),
+		(*Envelope_RouteFailure)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -792,7 +861,7 @@ func file_furrow_detector_v1_detector_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_detector_v1_detector_proto_rawDesc), len(file_furrow_detector_v1_detector_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
