@@ -19,7 +19,7 @@ const (
 	witnessSpreadPerNode = 10 * time.Millisecond
 	// maxWitnessChangeDelay, at the base time scale, is twice the least wait of an optional witness replacement. That costs
 	// about 90 messages per log, so it follows the failovers and repairs, and covers all changes of the cluster until then.
-	maxWitnessChangeDelay = 12 * time.Second
+	maxWitnessChangeDelay = 10 * time.Second
 )
 
 // reviewMembers starts the planned changes of followers, and schedules those of witnesses.
