@@ -28,7 +28,9 @@ type recorder struct {
 
 	startCount, counter uint64
 	hasUnmarkedWrites   bool
-	observers           []ident.Member
+	// consecutiveMarkCount is the number of marks since the last markInterval without a write.
+	consecutiveMarkCount int
+	observers            []ident.Member
 	// unacknowledged holds the observers that have not stored counter.
 	unacknowledged []ident.Member
 }
@@ -61,6 +63,9 @@ func (r *recorder) advanceMark() {
 		r.unacknowledged = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(previous, r.observers)), ident.Member.Compare))
 		receivers = slices.Clone(r.unacknowledged)
 		r.storeOwnMark()
+		r.consecutiveMarkCount++
+	} else {
+		r.consecutiveMarkCount = 0
 	}
 	if len(receivers) == 0 {
 		return
@@ -68,6 +73,7 @@ func (r *recorder) advanceMark() {
 	r.alarm.Reset(markInterval)
 	// An observer must never have a mark that a power loss can remove from this disk.
 	envelope := &diskmarkpb.Envelope{Body: &diskmarkpb.Envelope_StoreCounter{StoreCounter: r.counter}, StartCount: r.startCount}
+	envelope.SkipsReply = r.consecutiveMarkCount > 2 // The next mark will probably replace this one, so a loss needs no repetition.
 	r.env.Store.Sync(func() {
 		for _, observer := range receivers {
 			sendEnvelope(r.env, observer.Name, envelope)

@@ -33,7 +33,9 @@ func (s *Service) handleEnvelope(from ident.Member, envelope *diskmarkpb.Envelop
 		mark := &diskmarkpb.Mark{Incarnation: from.Incarnation, Counter: body.StoreCounter, StartCount: envelope.StartCount}
 		storeMark(s.env.Store, from.Disk, mark)
 		s.env.Store.Sync(func() {
-			sendEnvelope(s.env, from.Name, &diskmarkpb.Envelope{Body: &diskmarkpb.Envelope_Stored{Stored: mark}})
+			if !envelope.SkipsReply {
+				sendEnvelope(s.env, from.Name, &diskmarkpb.Envelope{Body: &diskmarkpb.Envelope_Stored{Stored: mark}})
+			}
 		})
 	case *diskmarkpb.Envelope_Stored:
 		s.handleStored(from, body.Stored)

@@ -189,3 +189,29 @@ func TestDownObserverIsNotReplacedByAnotherDownNode(t *testing.T) {
 		require.ElementsMatch(t, observers, subject.chooseObservers())
 	}
 }
+
+func TestBusyNodeGetsNoRepliesButRepeatsItsLastMark(t *testing.T) {
+	t.Parallel()
+	const markCount = 20
+	c := startCluster()
+	startCount := c.Traffic().MessageCount
+	var image sim.DiskImage
+	for index := range markCount {
+		if index == markCount-1 {
+			c.Isolate("n0")
+			image = c.subject.CopyDisk()
+		}
+		c.services["n0"].NoteWrite()
+		c.RunFor(markInterval)
+	}
+	require.LessOrEqual(t, c.Traffic().MessageCount-startCount, int64((markCount+3)*observerCount))
+
+	c.services["n0"].NoteWrite()
+	c.RunFor(markInterval)
+	c.Heal()
+	c.RunFor(2 * markInterval)
+	first := c.subject.Env().Self
+	c.subject.RestoreDisk(image)
+	c.restartAll()
+	require.Equal(t, RolledBack, c.verifySubject(first))
+}

@@ -33,7 +33,9 @@ type Envelope struct {
 	//	*Envelope_Report
 	Body isEnvelope_Body `protobuf_oneof:"body"`
 	// With store_counter: Mark.start_count.
-	StartCount    uint64 `protobuf:"varint,5,opt,name=start_count,json=startCount,proto3" json:"start_count,omitempty"`
+	StartCount uint64 `protobuf:"varint,5,opt,name=start_count,json=startCount,proto3" json:"start_count,omitempty"`
+	// With store_counter: the receiver need not reply. The sender repeats its last mark without this field.
+	SkipsReply    bool `protobuf:"varint,100,opt,name=skips_reply,json=skipsReply,proto3" json:"skips_reply,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -116,6 +118,13 @@ func (x *Envelope) GetStartCount() uint64 {
 		return x.StartCount
 	}
 	return 0
+}
+
+func (x *Envelope) GetSkipsReply() bool {
+	if x != nil {
+		return x.SkipsReply
+	}
+	return false
 }
 
 type isEnvelope_Body interface {
@@ -393,14 +402,16 @@ var File_furrow_diskmark_v1_diskmark_proto protoreflect.FileDescriptor
 
 const file_furrow_diskmark_v1_diskmark_proto_rawDesc = "" +
 	"\n" +
-	"!furrow/diskmark/v1/diskmark.proto\x12\x12furrow.diskmark.v1\x1a\x1bfurrow/ident/v1/ident.proto\"\xf7\x01\n" +
+	"!furrow/diskmark/v1/diskmark.proto\x12\x12furrow.diskmark.v1\x1a\x1bfurrow/ident/v1/ident.proto\"\x98\x02\n" +
 	"\bEnvelope\x12%\n" +
 	"\rstore_counter\x18\x01 \x01(\x04H\x00R\fstoreCounter\x122\n" +
 	"\x06stored\x18\x02 \x01(\v2\x18.furrow.diskmark.v1.MarkH\x00R\x06stored\x121\n" +
 	"\x05query\x18\x03 \x01(\v2\x19.furrow.diskmark.v1.QueryH\x00R\x05query\x124\n" +
 	"\x06report\x18\x04 \x01(\v2\x1a.furrow.diskmark.v1.ReportH\x00R\x06report\x12\x1f\n" +
 	"\vstart_count\x18\x05 \x01(\x04R\n" +
-	"startCountB\x06\n" +
+	"startCount\x12\x1f\n" +
+	"\vskips_reply\x18d \x01(\bR\n" +
+	"skipsReplyB\x06\n" +
 	"\x04body\"\x9a\x01\n" +
 	"\x04Mark\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +

@@ -60,6 +60,18 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.SkipsReply {
+		i--
+		if m.SkipsReply {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.StartCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartCount))
 		i--
@@ -378,6 +390,9 @@ func (m *Envelope) SizeVT() (n int) {
 	}
 	if m.StartCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartCount))
+	}
+	if m.SkipsReply {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -706,6 +721,26 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipsReply", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SkipsReply = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
