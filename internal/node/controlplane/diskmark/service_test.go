@@ -201,8 +201,10 @@ func TestBusyNodeGetsNoRepliesButRepeatsItsLastMark(t *testing.T) {
 			c.Isolate("n0")
 			image = c.subject.CopyDisk()
 		}
-		c.services["n0"].NoteWrite()
-		c.RunFor(markInterval)
+		for range 2 {
+			c.services["n0"].NoteWrite()
+			c.RunFor(markInterval / 2)
+		}
 	}
 	require.LessOrEqual(t, c.Traffic().MessageCount-startCount, int64((markCount+3)*observerCount))
 
