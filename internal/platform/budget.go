@@ -33,13 +33,20 @@ const RouteRepairTimeout = 3 * time.Second
 // minUnroutedPeerCount is more peers than fades and single failures silence at once.
 const minUnroutedPeerCount = 3
 
+// BudgetNetwork is what a Budget measures.
+type BudgetNetwork interface {
+	Network
+	// CountSilentPeers returns the number of peers whose Delivery.Silence is at least minSilence, and below maxSilence.
+	CountSilentPeers(minSilence, maxSilence time.Duration) int
+}
+
 // Budget paces all optional work of one node, so that delay cannot start the work that causes more delay.
 //
 // It is a token bucket that refills in proportion to the time scale. It admits no optional work while the node is behind,
 // nor for one failure timeout afterwards: delays that were measured meanwhile are no evidence against another node.
 type Budget struct {
 	clock   Clock
-	network Network
+	network BudgetNetwork
 	// refillTime is when the bucket will be full, and recoveryTime when the node stops counting as behind.
 	refillTime, recoveryTime time.Duration
 	// routeRepairTime is when the node stops waiting for routes.
@@ -47,7 +54,7 @@ type Budget struct {
 }
 
 // NewBudget returns a full Budget.
-func NewBudget(clock Clock, network Network) *Budget {
+func NewBudget(clock Clock, network BudgetNetwork) *Budget {
 	return &Budget{clock: clock, network: network, refillTime: clock.Now(), recoveryTime: clock.Now(), routeRepairTime: clock.Now()}
 }
 

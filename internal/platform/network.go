@@ -115,8 +115,6 @@ type Network interface {
 	// RoundTripTime returns the smoothed round-trip time to the named node. For "" or an unmeasured node it returns
 	// the typical value over all peers.
 	RoundTripTime(name string) time.Duration
-	// CountSilentPeers returns the number of peers whose Delivery.Silence is at least minSilence, and below maxSilence.
-	CountSilentPeers(minSilence, maxSilence time.Duration) int
 	// QueueDelay returns how long received urgent messages have recently waited for the event loop.
 	QueueDelay() time.Duration
 	// InboxDelay returns how long the oldest received message of ClassData or ClassBulk has been waiting for the event

@@ -2,7 +2,7 @@ package transport
 
 import "time"
 
-// CountSilentPeers implements platform.Network.
+// CountSilentPeers implements platform.BudgetNetwork.
 func (t *Transport) CountSilentPeers(minSilence, maxSilence time.Duration) (count int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

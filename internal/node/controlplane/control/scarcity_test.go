@@ -93,10 +93,10 @@ func TestVoterInAFadeLeavesRetransmissionToItsTransport(t *testing.T) {
 	c.waitUntil(time.Second, "the proposal has executed", func() bool { return c.hasPipeline("n1", 1) })
 }
 
-type backloggedNetwork struct{ platform.Network }
+type backloggedNetwork struct{ platform.BudgetNetwork }
 
 func (n backloggedNetwork) MeasureUplink() platform.Uplink {
-	return platform.Uplink{BytesPerSecond: n.Network.MeasureUplink().BytesPerSecond, Backlog: time.Second}
+	return platform.Uplink{BytesPerSecond: n.BudgetNetwork.MeasureUplink().BytesPerSecond, Backlog: time.Second}
 }
 
 func TestNodeWithAFullLinkToleratesMoreLostPolls(t *testing.T) {
@@ -104,7 +104,7 @@ func TestNodeWithAFullLinkToleratesMoreLostPolls(t *testing.T) {
 	measureDisconnectionTime := func(isBehind bool) time.Duration {
 		c := startCluster(t, 1, 12, 5)
 		if env := c.Host("n11").Env(); isBehind {
-			*env.Budget = *platform.NewBudget(env.Clock, backloggedNetwork{env.Network})
+			*env.Budget = *platform.NewBudget(env.Clock, backloggedNetwork{env.Network.(platform.BudgetNetwork)})
 		}
 		startTime := c.Now()
 		c.Isolate("n11")

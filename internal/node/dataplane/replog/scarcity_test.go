@@ -45,12 +45,12 @@ func (c *cluster) countMessages() *messageCounts {
 
 // uplinkOverride reports a backlog on an otherwise unchanged network.
 type uplinkOverride struct {
-	platform.Network
+	platform.BudgetNetwork
 	backlog time.Duration
 }
 
 func (n *uplinkOverride) MeasureUplink() platform.Uplink {
-	uplink := n.Network.MeasureUplink()
+	uplink := n.BudgetNetwork.MeasureUplink()
 	uplink.Backlog = n.backlog
 	return uplink
 }
@@ -58,7 +58,7 @@ func (n *uplinkOverride) MeasureUplink() platform.Uplink {
 // overloadNode makes the named node count as behind until the result is called.
 func (c *cluster) overloadNode(name string) (endOverload func()) {
 	env := c.nodes[name].env
-	network := &uplinkOverride{Network: env.Network, backlog: time.Second}
+	network := &uplinkOverride{BudgetNetwork: env.Network.(platform.BudgetNetwork), backlog: time.Second}
 	*env.Budget = *platform.NewBudget(env.Clock, network)
 	return func() { network.backlog = 0 }
 }
