@@ -17,6 +17,8 @@ const (
 	markInterval = time.Second
 	// observerCount leaves a majority after two losses.
 	observerCount = 5
+	// maxAnsweredMarkCount consecutive marks get replies, which saves a short burst of writes the repetition of its last mark.
+	maxAnsweredMarkCount = 4
 )
 
 // recorder writes this incarnation's marks, and sends them to its observers. An idle node writes and sends none.
@@ -73,7 +75,7 @@ func (r *recorder) advanceMark() {
 	r.alarm.Reset(markInterval)
 	// An observer must never have a mark that a power loss can remove from this disk.
 	envelope := &diskmarkpb.Envelope{Body: &diskmarkpb.Envelope_StoreCounter{StoreCounter: r.counter}, StartCount: r.startCount}
-	envelope.SkipsReply = r.consecutiveMarkCount > 2 // The next mark will probably replace this one, so a loss needs no repetition.
+	envelope.SkipsReply = r.consecutiveMarkCount > maxAnsweredMarkCount // The next mark will probably replace this one, so a loss needs no repetition.
 	r.env.Store.Sync(func() {
 		for _, observer := range receivers {
 			sendEnvelope(r.env, observer.Name, envelope)

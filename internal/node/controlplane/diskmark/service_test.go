@@ -206,7 +206,7 @@ func TestBusyNodeGetsNoRepliesButRepeatsItsLastMark(t *testing.T) {
 			c.RunFor(markInterval / 2)
 		}
 	}
-	require.LessOrEqual(t, c.Traffic().MessageCount-startCount, int64((markCount+3)*observerCount))
+	require.LessOrEqual(t, c.Traffic().MessageCount-startCount, int64((markCount+maxAnsweredMarkCount+1)*observerCount))
 
 	c.services["n0"].NoteWrite()
 	c.RunFor(markInterval)
