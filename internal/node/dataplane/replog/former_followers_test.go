@@ -132,3 +132,19 @@ func TestOwnerCommitsWithoutItsFormerFollowerAndMostWitnesses(t *testing.T) {
 	owner.waitUntilCommitted(10 * time.Second)
 	knownbug.ExpectFailure(t, "HANG-21", hasCommitted)
 }
+
+func TestFormerFollowerThatWasWrittenToIsReleased(t *testing.T) {
+	t.Parallel()
+	c, owner, spare := startWithClaims(t)
+	owner.trim(owner.log.LastIndex() + 1) // No repair follows, whose manifest would be newer than the writes.
+	previous := owner.listReplicas()
+	c.interceptMessages(func(_ sim.Packet, message *replogpb.Message) bool { return message.GetStoreManifest() == nil })
+	owner.startChangeTo(spare)
+	owner.commitEntries(1, 100)
+	c.Intercept = nil
+	owner.waitUntilRepaired(5 * time.Second)
+	c.RunFor(2 * sweepInterval)
+	former := slices.DeleteFunc(previous, func(name string) bool { return slices.Contains(owner.listReplicas(), name) })
+	require.Len(t, former, 1)
+	require.Zero(t, c.countEntries(former[0]))
+}

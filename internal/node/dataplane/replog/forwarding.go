@@ -59,7 +59,7 @@ func (l *Log) recordForwardedWrite(target *follower, write sentWrite) {
 	target.lastForwardedIndex = write.extent.Last
 }
 
-// rewindForwardedWrites treats the forwarded writes in flight as lost, because their forwarder may have left.
+// rewindForwardedWrites treats the forwarded writes in flight as lost, because their forwarder may have left or lost them.
 func (l *Log) rewindForwardedWrites() {
 	for _, f := range l.followers {
 		if f.lastForwardedIndex > l.findEnd(f.held) {

@@ -100,3 +100,18 @@ func TestSaturatedFollowersDoNotForward(t *testing.T) {
 		require.Equal(t, isForwardingExpected, forwarder != nil, "followers with %d uncommitted bytes", followerBytes)
 	}
 }
+
+func TestWriteThatTheForwarderLosesIsRepeatedToBothFollowers(t *testing.T) {
+	t.Parallel()
+	c, owner := startBacklog(t, backlogEntriesPerSecond)
+	forwarder, _ := c.waitForForwardedWrite()
+	lostIndex := uint64(0)
+	c.interceptMessages(func(packet sim.Packet, message *replogpb.Message) bool {
+		if lostIndex > 0 || packet.To != forwarder || message.GetWrite().GetForwardTo() == nil {
+			return true
+		}
+		lostIndex = message.GetWrite().GetEntries().GetFirstIndex()
+		return false
+	})
+	c.waitUntil(maxTransferAllowance/2, "the lost entry is committed", func() bool { return lostIndex > 0 && owner.commitIndex >= lostIndex })
+}

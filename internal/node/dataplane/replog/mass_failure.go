@@ -31,7 +31,7 @@ type massFailureDetector struct {
 func (d *massFailureDetector) recordFailure(nodeCount int) {
 	now, timeout := d.env.Clock.Now(), getFailureTimeout(d.env)
 	d.failureTimes = append(slices.DeleteFunc(d.failureTimes, func(earlier time.Duration) bool { return now-earlier > timeout }), now)
-	duration := min(massFailoverReplyCount*computeReplyTimeout(d.env, ""), maxMassFailoverTimeoutCount*timeout)
+	duration := min(massFailoverReplyCount*computeReplyTimeout(d.env, ""), maxMassFailoverTimeoutCount*timeout, maxTransferAllowance)
 	if len(d.failureTimes) >= max(minMassFailureCount, nodeCount/nodesPerMassFailure) && (d.endTime == 0 || now >= d.endTime+duration) {
 		d.endTime = now + duration
 	}

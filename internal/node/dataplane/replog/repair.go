@@ -99,8 +99,11 @@ func (l *Log) advanceRepair() {
 	}
 	// A repair must not supersede the manifest that commits wait for, nor trade a working copy for a broken one.
 	if l.witnesses.isLatestDurable() && !slices.ContainsFunc(l.followers, l.selector.isUnavailable) {
-		l.holders = slices.DeleteFunc(l.holders, l.releaseIfUnused)
-		if repaired := l.layout.WithRepairs(l.isCopied); repaired != l.layout {
+		if !l.hasWrittenFormerFollower { // Only a newer manifest releases it.
+			l.holders = slices.DeleteFunc(l.holders, l.releaseIfUnused)
+		}
+		if repaired := l.layout.WithRepairs(l.isCopied); repaired != l.layout || l.hasWrittenFormerFollower {
+			l.hasWrittenFormerFollower = false
 			l.publishManifest(repaired)
 		}
 	}

@@ -64,7 +64,11 @@ func (l *Log) handleWriteReply(from ident.Member, reply *replogpb.WriteReply) {
 	}
 	l.peers.noteAnswer(from.Name)
 	if f := findByName(l.listRequiredFollowers(), from.Name); f != nil && f.member == from && reply.Counter >= f.joinCounter {
+		previousLossTime := f.lossTime
 		f.recordReply(holdings, reply, l.env.Clock.Now())
+		if f.lossTime != previousLossTime {
+			l.rewindForwardedWrites() // f has not passed on what it never received.
+		}
 		if reply.RepairWindowBytes > 0 {
 			f.repairWindowBytes = int(min(reply.RepairWindowBytes, maxQueuedBulkBytes))
 			f.storedBytes = min(reply.StoredBytes, flowcontrol.MaxDiskBytes)
@@ -87,6 +91,7 @@ func (l *Log) replicateTail() {
 		})
 	}
 	written := l.listWrittenFollowers()
+	l.hasWrittenFormerFollower = l.hasWrittenFormerFollower || len(written) > len(l.followers)
 	for _, f := range written {
 		if !f.isAwaited() {
 			f.progressTime = l.env.Clock.Now()

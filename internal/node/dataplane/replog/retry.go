@@ -55,9 +55,11 @@ func computeReplyTimeout(env platform.Env, name string) time.Duration {
 	return platform.ComputeTimeout(env.Network, name, 3, 0)/2 + replyMargin
 }
 
-// computeRetryDelay returns the wait for the reply to a request that has been repeated retryCount times.
+// computeRetryDelay returns the wait for the reply to a request that has been repeated retryCount times. A response
+// time that a pause or an outage has inflated must not delay the recovery after it.
 func computeRetryDelay(env platform.Env, retryCount int) time.Duration {
-	return env.Network.TimeScale().ComputeRetryDelay(platform.EstimateResponseTime(env.Network, ""), retryCount)
+	responseTime := min(platform.EstimateResponseTime(env.Network, ""), 2*getFailureTimeout(env))
+	return env.Network.TimeScale().ComputeRetryDelay(responseTime, retryCount)
 }
 
 func getFailureTimeout(env platform.Env) time.Duration {

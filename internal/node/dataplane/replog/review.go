@@ -1,6 +1,7 @@
 package replog
 
 import (
+	"slices"
 	"time"
 
 	"furrow.example/furrow/internal/base/backoff"
@@ -19,18 +20,21 @@ const (
 	witnessSpreadPerNode = 10 * time.Millisecond
 	// maxWitnessChangeDelay, at the base time scale, is twice the least wait of an optional witness replacement. That costs
 	// about 90 messages per log, so it follows the failovers and repairs, and covers all changes of the cluster until then.
-	maxWitnessChangeDelay = 10 * time.Second
+	maxWitnessChangeDelay = 8 * time.Second
 )
+
+// witnessWait delays the optional witness replacements of a node. It stores no deadline, because the time scale may fall meanwhile.
+type witnessWait struct{ startTime, baseDelay time.Duration }
 
 // reviewMembers starts the planned changes of followers, and schedules those of witnesses.
 func (s *Service) reviewMembers() {
 	if remaining := s.massFailure.endTime - s.env.Clock.Now(); remaining > 0 {
 		s.reviewAlarm.FireWithin(remaining)
-		return
-	}
-	for _, log := range s.listLogs() {
-		log.selector.requestReview()
-		log.scheduleAdvance()
+	} else {
+		for _, log := range s.listLogs() {
+			log.selector.requestReview()
+			log.scheduleAdvance()
+		}
 	}
 	if len(s.logs) > 0 && !s.witnessAlarm.IsPending() {
 		s.witnessAlarm.Reset(time.Duration(s.env.Random.IntN(len(s.control.State().Nodes())+1)) * witnessSpreadPerNode)
@@ -53,24 +57,26 @@ func (s *Service) reviewWitnesses() {
 		log.scheduleAdvance()
 	}
 	if !hasWaitingLog {
-		s.witnessChangeTime = 0
+		s.witnessWait = witnessWait{}
 	}
 }
 
 // admitWitnessChange charges the replacement of the witnesses of one log to the node's budget, or schedules another review.
 func (s *Service) admitWitnessChange(client *witnessClient, preferred []ident.Member) (isAdmitted bool) {
 	now, delay := s.env.Clock.Now(), scaleInterval(s.env, reviewDelay)
-	if s.witnessChangeTime == 0 {
-		s.witnessChangeTime = now + backoff.AddJitter(scaleInterval(s.env, maxWitnessChangeDelay), s.env.Random.Int64N)
+	if s.witnessWait.baseDelay == 0 {
+		s.witnessWait = witnessWait{startTime: now, baseDelay: backoff.AddJitter(maxWitnessChangeDelay, s.env.Random.Int64N)}
 	}
+	remaining := s.witnessWait.startTime + scaleInterval(s.env, s.witnessWait.baseDelay) - now
 	members := client.current.Members
 	switch {
-	case len(members) < len(preferred) || client.isSalvaging || client.isRangeRunningOut() || s.placement.MustReplaceWitnesses(members):
+	case len(members) < len(preferred) || client.isSalvaging || client.isRangeRunningOut() ||
+		slices.ContainsFunc(members, s.peers.isLost) || s.placement.MustReplaceWitnesses(members):
 		isAdmitted = s.env.Budget.AdmitRepair(platform.WorkWitnessChange)
-	case now >= s.witnessChangeTime || client.needsNewRange():
+	case remaining <= 0 || client.needsNewRange():
 		isAdmitted = s.env.Budget.AdmitOptional(platform.WorkWitnessChange)
 	default:
-		delay = s.witnessChangeTime - now
+		delay = min(remaining, reviewRetryDelay)
 	}
 	if !isAdmitted {
 		s.reviewAlarm.FireWithin(delay)

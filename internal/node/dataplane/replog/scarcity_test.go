@@ -300,3 +300,30 @@ func TestOverloadedNodeExpectsATakeoverOnlyAtAVerdict(t *testing.T) {
 	forwarder := c.nodes[owner.listReplicas()[2]].service
 	require.False(t, forwarder.ExpectsTakeover(task, detector.Suspected), "the owner's link is full")
 }
+
+type inflatedNetwork struct{ platform.Network }
+
+func (inflatedNetwork) RoundTripTime(string) time.Duration { return 10 * time.Second }
+
+func TestInflatedRoundTripTimeDoesNotPostponeRetries(t *testing.T) {
+	t.Parallel()
+	env := newCluster(t, 1, 1, 1).nodes["n0"].env
+	env.Network = inflatedNetwork{env.Network}
+	require.Equal(t, 5*timescale.BaseTimeout, computeRetryDelay(env, 1))
+}
+
+func TestWitnessChangeFollowsAFallOfTheTimeScale(t *testing.T) {
+	t.Parallel()
+	c, owner := startLog(t, 24, 1)
+	c.RunFor(time.Second)
+	previous, network := owner.history.getRecord().Witnesses, c.nodes["n0"].env.Network
+	network.SetTimeScale(timescale.New(timescale.MaxTimeout))
+	victims := slices.DeleteFunc(slices.Clone(previous.Members), func(member ident.Member) bool { return slices.Contains(owner.listReplicas(), member.Name) })
+	c.failNodes(victims[0].Name, victims[1].Name)
+	c.RunFor(2 * maxWitnessChangeDelay)
+	require.Equal(t, previous, owner.history.getRecord().Witnesses)
+
+	network.SetTimeScale(timescale.Scale{})
+	c.RunFor(reviewRetryDelay + time.Second)
+	require.NotContains(t, owner.history.getRecord().Witnesses.Members, victims[0])
+}
