@@ -49,7 +49,7 @@ type consumeStream struct {
 	sentSequence uint64
 	// streamSequence is the last result that this stream has delivered or started after.
 	streamSequence uint64
-	// isOpen means that a node of protocol version 3 or later has accepted the stream's start.
+	// isOpen means that the node has accepted the stream's start.
 	isOpen bool
 }
 
@@ -107,7 +107,7 @@ func (q *partitionConsumer) runAttempt(attempt *streamAttempt) error {
 }
 
 func (s *consumeStream) getGrantableBytes() int {
-	// A node before protocol version 3 confirms the cursor only with a result, for which it needs credit.
+	// A result also confirms the cursor, and needs credit.
 	needsConfirmation := s.consumer.isClosing && !s.isRegistered
 	if (s.hasStopped || s.awaitsPredecessor) && !needsConfirmation {
 		return 0

@@ -22,7 +22,7 @@ import (
 const (
 	// fixturePath is the directory of a stopped three-node cluster in the current formats. Its keys protect nothing else. Every
 	// later release must open it, so a new disk format adds a fixture and keeps this one.
-	fixturePath = "testdata/disk-format-3.tar.gz"
+	fixturePath = "testdata/disk-format-4.tar.gz"
 	// secondFixturePath was written by the release 005bf5f.
 	secondFixturePath = "testdata/disk-format-2.tar.gz"
 	// firstFixturePath was written by the first release.
@@ -139,6 +139,11 @@ func TestDiskFormat2Opens(t *testing.T) {
 }
 
 func TestDiskFormat3Opens(t *testing.T) {
+	t.Parallel()
+	testKeyedFixtureOpens(t, "testdata/disk-format-3.tar.gz")
+}
+
+func TestDiskFormat4Opens(t *testing.T) {
 	t.Parallel()
 	testKeyedFixtureOpens(t, fixturePath)
 }

@@ -14,7 +14,7 @@ const (
 	// The Start request has startVersion. The task's reply selects a version up to protocolVersion.
 	startVersion    = 1
 	protocolVersion = 4
-	// Results carry the number of their step from numberedVersion on. A task selects it only if versionVariable allows it.
+	// Results carry the number of their step from numberedVersion on.
 	numberedVersion = 3
 	// From limitVersion on, a Process request has the limit of its batch, and a result can end the batch.
 	limitVersion = 4

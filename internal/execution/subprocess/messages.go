@@ -45,9 +45,7 @@ func encodeTraits(version int, traits executor.Traits) (body encoder) {
 	body.writeBool(traits.HasStart)
 	body.writeString(traits.Runtime)
 	body.writeBool(traits.IsKeyed)
-	if version >= numberedVersion {
-		body.writeBool(traits.HasRandomInitialState)
-	}
+	body.writeBool(traits.HasRandomInitialState)
 	return body
 }
 

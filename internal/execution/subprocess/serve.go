@@ -22,8 +22,10 @@ func Serve(factory task.Factory) error {
 	}
 	syscall.CloseOnExec(descriptor)
 	s := server{socket: os.NewFile(uintptr(descriptor), "node socket"), factory: factory}
-	nodeVersion, _ := strconv.Atoi(os.Getenv(versionVariable)) // Nodes before numberedVersion do not set it.
-	s.version = min(max(nodeVersion, numberedVersion-1), protocolVersion)
+	nodeVersion, _ := strconv.Atoi(os.Getenv(versionVariable))
+	if s.version = min(nodeVersion, protocolVersion); s.version < numberedVersion {
+		return fmt.Errorf("%s is %d, expected at least %d: upgrade the node", versionVariable, nodeVersion, numberedVersion)
+	}
 	s.reader = bufio.NewReader(s.socket)
 	for {
 		frameType, size, err := readHeader(s.reader)
@@ -78,9 +80,8 @@ func (s *server) handleRequest(frameType byte, size int) error {
 		var reply encoder
 		return s.backend.Process(steps, func(result executor.Result) error {
 			reply = reply[:0]
-			if s.stepCount++; s.version >= numberedVersion {
-				reply.writeUint64(s.stepCount)
-			}
+			s.stepCount++
+			reply.writeUint64(s.stepCount)
 			if s.version >= limitVersion {
 				reply.writeBool(result.EndsBatch)
 			}
@@ -96,7 +97,7 @@ func (s *server) handleRequest(frameType byte, size int) error {
 		return s.replyUnlessFailed(frameInspection, binary.LittleEndian.AppendUint32(reply, inspection.Checksum), err)
 	case frameChecksum:
 		compute := s.backend.ComputeChecksum
-		if len(body) > 0 || s.version < numberedVersion {
+		if len(body) > 0 {
 			compute = s.backend.ComputePartialChecksum
 		}
 		checksum, err := compute()

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/binary"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,14 +18,14 @@ type versionedChecksumBackend struct{ executor.Backend }
 func (versionedChecksumBackend) ComputePartialChecksum() (uint32, error) { return 2, nil }
 func (versionedChecksumBackend) ComputeChecksum() (uint32, error)        { return 3, nil }
 
-func TestGoTaskSendsTheChecksumOfTheSelectedVersion(t *testing.T) {
+func TestGoTaskSendsTheChecksumOfTheRequestedVersion(t *testing.T) {
 	reader, writer, err := os.Pipe()
 	require.NoError(t, err)
 	defer reader.Close()
 	defer writer.Close()
-	for _, version := range []int{2, 3} {
-		s := server{socket: writer, reader: bufio.NewReader(reader), backend: versionedChecksumBackend{}, version: version}
-		require.NoError(t, s.handleRequest(frameChecksum, 0))
+	for version, request := range map[int]string{2: "\x02", 3: ""} {
+		s := server{socket: writer, reader: bufio.NewReader(strings.NewReader(request)), backend: versionedChecksumBackend{}, version: numberedVersion}
+		require.NoError(t, s.handleRequest(frameChecksum, len(request)))
 		_, body, err := readFrame(reader)
 		require.NoError(t, err)
 		require.Equal(t, uint32(version), binary.LittleEndian.Uint32(body))

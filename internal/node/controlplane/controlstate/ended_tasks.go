@@ -11,9 +11,6 @@ import (
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
-// EndTaskProtocolVersion is the first protocol version with EndTask.
-const EndTaskProtocolVersion = 3
-
 // HasTaskEnded reports whether EndTask has been executed for the task.
 func (p *Pipeline) HasTaskEnded(id ident.TaskID) bool {
 	stages := p.Layout.GetStages()

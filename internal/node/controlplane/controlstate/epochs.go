@@ -7,12 +7,6 @@ package controlstate
 // The 32 bits of a cluster generation last 80 years at one new range a minute. The value is part of the disk format.
 const BallotRange = 100
 
-// ClaimProtocolVersion introduced Assign.EnablesClaims.
-const ClaimProtocolVersion = 2
-
-// LogOnlyProtocolVersion introduced Assign.IsLogOnly.
-const LogOnlyProtocolVersion = 3
-
 // ComputeNextRange returns the first multiple of BallotRange above ballot.
 func ComputeNextRange(ballot uint64) uint64 { return (ballot/BallotRange + 1) * BallotRange }
 

@@ -83,9 +83,6 @@ func (o Drain) apply(state *State) verdict {
 	return result
 }
 
-// CancelDrainProtocolVersion introduced CancelDrain.
-const CancelDrainProtocolVersion = 2
-
 // CancelDrain makes a Draining member Up. It succeeds without effect if the member is Up or Degraded.
 type CancelDrain struct{ Member ident.Member }
 
@@ -106,12 +103,8 @@ type SetDegraded struct {
 	Member     ident.Member
 	Version    uint64
 	IsDegraded bool
-	// IsStopping needs StoppingProtocolVersion.
 	IsStopping bool
 }
-
-// StoppingProtocolVersion introduced Node.IsStopping.
-const StoppingProtocolVersion = 3
 
 func (o SetDegraded) String() string {
 	return fmt.Sprintf("set node %s to degraded=%t at version %d", o.Member, o.IsDegraded, o.Version)

@@ -54,7 +54,7 @@ type UpdatePipeline struct {
 	ID       ident.PipelineID
 	Revision uint64
 	Spec     *furrowv1.PipelineSpec
-	// Consumers is layout.Update.Consumers.
+	// Consumers is layout.Update.Consumers. Only stored commands of protocol version 2 have it.
 	Consumers []*controlstatepb.Consumers
 	// KeptStages is layout.Update.KeptStages.
 	KeptStages []uint32

@@ -33,7 +33,7 @@ func (t *Task) GetRecovery() Recovery {
 	return *t.Recovery
 }
 
-// SetRecovery records the report of the owner of a task whose epoch is Epoch. It needs protocol version 2.
+// SetRecovery records the report of the owner of a task whose epoch is Epoch.
 type SetRecovery struct {
 	Task     ident.TaskID
 	Epoch    uint64

@@ -7,9 +7,6 @@ import (
 	"furrow.example/furrow/internal/node/controlplane/controlstate/controlstatepb"
 )
 
-// SpoolDiskProtocolVersion introduced SetSpoolDisk.
-const SpoolDiskProtocolVersion = 3
-
 // SetSpoolDisk records whether the disk of Member has or may get spooled messages. That record
 // replaces any other of the node's name, and outlasts the node's own. It fails unless Member is the node's latest run.
 type SetSpoolDisk struct {

@@ -8,9 +8,6 @@ import (
 	"furrow.example/furrow/internal/node/controlplane/controlstate/controlstatepb"
 )
 
-// ImportProtocolVersion is the first protocol version with SetImport.
-const ImportProtocolVersion = 3
-
 // GetImport returns the last import of state into a task, or nil.
 func (p *Pipeline) GetImport(id ident.TaskID) *controlstatepb.StateImport {
 	for _, stateImport := range p.Imports {

@@ -11,15 +11,14 @@ import (
 // It does not read the owner's record, so failovers never conflict with membership changes; a task that is assigned
 // to a failed node fails over again.
 type Assign struct {
-	Task    ident.TaskID
-	Epoch   uint64
-	Owner   ident.Member
-	Standby string
-	// SecondStandby must be "" below protocol version 2.
+	Task          ident.TaskID
+	Epoch         uint64
+	Owner         ident.Member
+	Standby       string
 	SecondStandby string
-	// EnablesClaims sets Task.HasClaims. It needs ClaimProtocolVersion.
+	// EnablesClaims sets Task.HasClaims.
 	EnablesClaims bool
-	// IsLogOnly is the value of Task.IsLogOnly. It needs LogOnlyProtocolVersion.
+	// IsLogOnly is the value of Task.IsLogOnly.
 	IsLogOnly bool
 }
 
@@ -38,10 +37,9 @@ func (o Assign) apply(state *State) verdict {
 
 // SetStandby changes both standbys of a task whose epoch is Epoch.
 type SetStandby struct {
-	Task    ident.TaskID
-	Epoch   uint64
-	Standby string
-	// SecondStandby must be "" below protocol version 2.
+	Task          ident.TaskID
+	Epoch         uint64
+	Standby       string
 	SecondStandby string
 	// MoveID is the value of Task.MoveID.
 	MoveID uint32

@@ -204,7 +204,7 @@ func (s *session) sendGroup() error {
 
 func (s *session) handleReply(answered *group, partition int, stored gateway.ProducerPosition, err error) {
 	// A task acknowledges sequence numbers, which a delayed request of an earlier run may have used for other messages.
-	if err == nil && stored.Sequence != 0 && !s.hasSent(partition, position{stored.Sequence, stored.Hash}) {
+	if err == nil && !s.hasSent(partition, position{stored.Sequence, stored.Hash}) {
 		err = errcode.New(errcode.Conflict, "task %s has messages of an earlier run of this node", s.tasks[partition])
 	}
 	if err != nil {

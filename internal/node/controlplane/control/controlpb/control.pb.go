@@ -1013,7 +1013,7 @@ func (x *Forward) GetRequest() *controlstatepb.Request {
 	return nil
 }
 
-// ForwardReply says that a voter has queued, proposed or executed a request. None is sent below protocol version 3.
+// ForwardReply says that a voter has queued, proposed or executed a request.
 type ForwardReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestId     uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`

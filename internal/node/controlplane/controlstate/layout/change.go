@@ -12,9 +12,6 @@ import (
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
-// KeptStagesProtocolVersion is the first protocol version with Update.KeptStages.
-const KeptStagesProtocolVersion = 3
-
 // Update is the replacement of a pipeline's definition.
 type Update struct {
 	Definition *furrowv1.PipelineSpec
@@ -22,8 +19,7 @@ type Update struct {
 	Revision uint64
 	// Consumers holds, for each stage of Definition, the consumers for which it retains its outputs from now on. It may be empty.
 	Consumers []*controlstatepb.Consumers
-	// KeptStages holds the indexes of the removed stages whose code a stage of the same name does not replace. It must be
-	// empty before KeptStagesProtocolVersion.
+	// KeptStages holds the indexes of the removed stages whose code a stage of the same name does not replace.
 	KeptStages []uint32
 	// ProtocolVersion is that of the cluster.
 	ProtocolVersion uint32

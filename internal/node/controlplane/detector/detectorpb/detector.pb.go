@@ -670,7 +670,7 @@ type Notice struct {
 	JoinCount uint64                 `protobuf:"varint,2,opt,name=join_count,json=joinCount,proto3" json:"join_count,omitempty"`
 	// A value of detector.Health.
 	Health uint32 `protobuf:"varint,3,opt,name=health,proto3" json:"health,omitempty"`
-	// How long the member has been silent, for the report of the outage. Nodes of protocol version 1 leave it 0.
+	// How long the member has been silent, for the report of the outage.
 	SilenceMs     uint32 `protobuf:"varint,4,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -690,7 +690,7 @@ type InstanceMessage struct {
 	Value     *Value                 `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
 	Record    *Record                `protobuf:"bytes,6,opt,name=record,proto3" json:"record,omitempty"`
 	Conflicts []*Conflict            `protobuf:"bytes,7,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
-	// The sender has the command of the instance, so a reply omits it. Never set below protocol version 3.
+	// The sender has the command of the instance, so a reply omits it.
 	HasCommand    bool `protobuf:"varint,8,opt,name=has_command,json=hasCommand,proto3" json:"has_command,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -325,7 +325,7 @@ type StartOutcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if the code has started.
 	Error string `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
-	// The kind of the code. Both are false for stateless code, and before protocol version 3.
+	// The kind of the code. Both are false for stateless code.
 	IsKeyed       bool `protobuf:"varint,2,opt,name=is_keyed,json=isKeyed,proto3" json:"is_keyed,omitempty"`
 	IsStateful    bool `protobuf:"varint,3,opt,name=is_stateful,json=isStateful,proto3" json:"is_stateful,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -399,7 +399,7 @@ type Report struct {
 	HasNeededArtifact bool `protobuf:"varint,61,opt,name=has_needed_artifact,json=hasNeededArtifact,proto3" json:"has_needed_artifact,omitempty"`
 	// Those of Request.replica_nodes that are still up in the node's view, and that its logs may therefore choose.
 	UndrainedNodes []string `protobuf:"bytes,62,rep,name=undrained_nodes,json=undrainedNodes,proto3" json:"undrained_nodes,omitempty"`
-	// The lag of each of healthy_tasks. It is empty at protocol version 1.
+	// The lag of each of healthy_tasks.
 	HealthyLagsMs []uint64      `protobuf:"varint,50,rep,packed,name=healthy_lags_ms,json=healthyLagsMs,proto3" json:"healthy_lags_ms,omitempty"`
 	Spools        []*v1.Spool   `protobuf:"bytes,60,rep,name=spools,proto3" json:"spools,omitempty"`
 	ReplicaSets   []*ReplicaSet `protobuf:"bytes,90,rep,name=replica_sets,json=replicaSets,proto3" json:"replica_sets,omitempty"`
@@ -617,12 +617,11 @@ type TaskStatus struct {
 	StatelessRevision uint64             `protobuf:"varint,13,opt,name=stateless_revision,json=statelessRevision,proto3" json:"stateless_revision,omitempty"`
 	KeyedRevision     uint64             `protobuf:"varint,60,opt,name=keyed_revision,json=keyedRevision,proto3" json:"keyed_revision,omitempty"`
 	StatefulRevision  uint64             `protobuf:"varint,61,opt,name=stateful_revision,json=statefulRevision,proto3" json:"stateful_revision,omitempty"`
-	// Absent at protocol version 1.
-	Health        *v1.Health     `protobuf:"bytes,50,opt,name=health,proto3" json:"health,omitempty"`
-	Consumers     []*v1.Consumer `protobuf:"bytes,51,rep,name=consumers,proto3" json:"consumers,omitempty"`
-	DetectionMs   uint64         `protobuf:"varint,52,opt,name=detection_ms,json=detectionMs,proto3" json:"detection_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Health            *v1.Health         `protobuf:"bytes,50,opt,name=health,proto3" json:"health,omitempty"`
+	Consumers         []*v1.Consumer     `protobuf:"bytes,51,rep,name=consumers,proto3" json:"consumers,omitempty"`
+	DetectionMs       uint64             `protobuf:"varint,52,opt,name=detection_ms,json=detectionMs,proto3" json:"detection_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *TaskStatus) Reset() {
