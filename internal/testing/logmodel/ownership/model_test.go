@@ -21,16 +21,17 @@ func TestInvariantsHoldInAllStates(t *testing.T) {
 		expectedSteps []string
 	}{
 		{false, limits{claims: 1, followerChanges: 1, crashes: 1}, []string{stepCommitUnassigned, stepFinishBid, stepClose}},
-		{false, limits{witnessChanges: 2, followerChanges: 1}, []string{stepCommitWitnesses, stepDelete}},
-		{true, limits{claims: 1, assignments: 1, crashes: 1}, []string{stepOwnAssignment, stepCommitAgainstRecord}},
-		{true, limits{claims: 1, witnessChanges: 1}, []string{stepCommitOnNewWitnesses, stepDelete}},
-		{true, limits{assignments: 1, witnessChanges: 1, followerChanges: 1}, []string{stepCommitOnNewWitnesses}},
+		{false, limits{claims: 1, ownAssignments: 1}, []string{stepOwnAssignment}},
+		{false, limits{witnessChanges: 2, deletions: 3, followerChanges: 1}, []string{stepCommitWitnesses, stepDelete}},
+		{true, limits{claims: 1, ownAssignments: 1, witnessChanges: 1}, []string{stepOwnAssignment, stepCommitOnNewWitnesses}},
+		{true, limits{claims: 1, assignments: 1, followerChanges: 1}, []string{stepCommitAgainstRecord}},
+		{true, limits{claims: 1, ownAssignments: 1, assignments: 1}, []string{stepOwnAssignment, stepCommitAgainstRecord}},
+		{true, limits{claims: 1, assignments: 1, crashes: 1}, []string{stepCrash, stepCommitAgainstRecord}},
+		{true, limits{claims: 1, witnessChanges: 1, deletions: 3}, []string{stepCommitOnNewWitnesses, stepDelete}},
+		{true, limits{assignments: 1, witnessChanges: 1, deletions: 3, followerChanges: 1}, []string{stepCommitOnNewWitnesses}},
 		{true, limits{claims: 2, crashes: 1}, []string{stepCommitUnassigned}},
 		{true, limits{claims: 2, followerChanges: 1}, []string{stepCommitUnassigned}},
 		{true, limits{claims: 2, rollbacks: 1}, []string{stepRollback}},
-		{true, limits{claims: 2, assignments: 1}, []string{stepRivalAssignment}},
-		{true, limits{claims: 1, assignments: 1, followerChanges: 1}, []string{stepOwnAssignment}},
-		{true, limits{claims: 1, assignments: 1, witnessChanges: 1}, []string{stepCommitOnNewWitnesses, stepCommitAgainstRecord}},
 	} {
 		t.Run(fmt.Sprint(test.limits), func(t *testing.T) {
 			if t.Parallel(); test.isDeep {
@@ -41,11 +42,19 @@ func TestInvariantsHoldInAllStates(t *testing.T) {
 	}
 }
 
+// With claims in later ranges too, two claims and an assignment exceed the limit of a search.
+func TestInvariantsHoldWhileTwoSuccessorsPropose(t *testing.T) {
+	t.Parallel()
+	explorer.SkipUnlessDeep(t)
+	rivals := bounds{limits: limits{claims: 2, ownAssignments: 1}, claimsOnlyInFirstRange: true}
+	explorer.RequireInvariants(t, &model{bounds: rivals}, stepRivalAssignment)
+}
+
 func TestInvariantsHoldInRandomWalks(t *testing.T) {
 	t.Parallel()
 	for _, operations := range []limits{
-		{claims: 3, assignments: 1, witnessChanges: 1, followerChanges: 1},
-		{claims: 4, assignments: 3, witnessChanges: 2, followerChanges: 2, crashes: 2, rollbacks: 1},
+		{claims: 3, ownAssignments: 1, assignments: 1, witnessChanges: 1, deletions: 2, followerChanges: 1},
+		{claims: 4, ownAssignments: 2, assignments: 2, witnessChanges: 2, deletions: 6, followerChanges: 2, crashes: 2, rollbacks: 1},
 	} {
 		t.Run(fmt.Sprint(operations), func(t *testing.T) {
 			t.Parallel()
@@ -66,14 +75,14 @@ func TestSearchFindsEachDefect(t *testing.T) {
 		"grant a ballot twice":                    {grantBallotTwice, limits{claims: 2}, uniqueBallot},
 		"skip the fence of a replica":             {skipReplicaFence, limits{claims: 1}, recoverability},
 		"commit before the manifest is durable":   {commitBeforeManifest, limits{claims: 1}, recoverability},
-		"skip the bid for the assigned ballot":    {skipBidForAssignedBallot, limits{claims: 2, assignments: 1}, oneWriter},
+		"skip the bid for the assigned ballot":    {skipBidForAssignedBallot, limits{claims: 1, ownAssignments: 1, followerChanges: 1}, oneWriter},
 		"ignore a successor in a bid":             {ignoreSuccessorInBid, limits{claims: 1}, recoverability},
 		"leave witnesses with an open range":      {leaveOpenRange, limits{claims: 1, witnessChanges: 1}, oneWriter},
 		"propose witnesses before the copy":       {proposeBeforeCopy, limits{witnessChanges: 1}, recoverability},
 		"write to one set during a replacement":   {writeToOneSet, limits{witnessChanges: 1, followerChanges: 1}, recoverability},
-		"delete the manifest of a new witness":    {deleteNewManifest, limits{witnessChanges: 1}, recoverability},
+		"delete the manifest of a new witness":    {deleteNewManifest, limits{witnessChanges: 1, deletions: 1}, recoverability},
 		"treat an own proposal as the assignment": {assumeOwnAssignment, limits{claims: 1, assignments: 1}, uniqueBallot},
-		"replace witnesses without an assignment": {replaceWitnessesUnassigned, limits{claims: 1, assignments: 1, witnessChanges: 1}, convergence},
+		"replace witnesses without an assignment": {replaceWitnessesUnassigned, limits{claims: 1, ownAssignments: 1, witnessChanges: 1}, convergence},
 		"propose no assignment":                   {skipOwnProposal, limits{claims: 1}, stableSuccessor},
 		"propose before the manifest is durable":  {proposeAtVerdict, limits{claims: 2}, stableSuccessor},
 		"renew a fenced owner at once":            {renewAtOnce, limits{claims: 1}, stableSuccessor},
@@ -81,7 +90,7 @@ func TestSearchFindsEachDefect(t *testing.T) {
 		"never renew a fenced owner":              {skipRenewal, limits{claims: 1, crashes: 1}, convergence},
 		"never assign a claimed task":             {leaveTaskToClaims, limits{claims: 1, crashes: 1}, convergence},
 		"count a rejection within a batch":        {countRejectionInBatch, limits{claims: 2}, uniqueBallot},
-		"skip the epoch check within a batch":     {skipEpochCheckInBatch, limits{assignments: 1, witnessChanges: 1}, convergence},
+		"skip the epoch check within a batch":     {skipEpochCheckInBatch, limits{assignments: 1, witnessChanges: 1, deletions: 3}, convergence},
 		"abandon witnesses after a failed batch":  {abandonAfterFailedBatch, limits{witnessChanges: 1}, convergence},
 		"move a task together with its group":     {moveTaskWithItsGroup, limits{}, recoverability},
 	} {

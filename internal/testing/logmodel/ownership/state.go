@@ -111,7 +111,10 @@ type node struct {
 }
 
 // operationCounts limits or counts the steps that make the model infinite.
-type operationCounts struct{ claims, assignments, witnessChanges, followerChanges, crashes, rollbacks uint8 }
+type operationCounts struct {
+	// ownAssignments are proposed by claimants, and assignments by voters.
+	claims, ownAssignments, assignments, witnessChanges, deletions, followerChanges, crashes, rollbacks uint8
+}
 
 type sharedState struct {
 	nodes    [nodeCount]node
@@ -131,8 +134,9 @@ type state struct {
 }
 
 type bounds struct {
-	limits           operationCounts
-	hasDelayedWrites bool
+	limits                 operationCounts
+	hasDelayedWrites       bool
+	claimsOnlyInFirstRange bool
 }
 
 type model struct {

@@ -70,13 +70,13 @@ func (m *model) expandConsensus(x *expansion, id uint8) {
 	x.EmitIf(m.commitWitnesses(next, id), stepCommitWitnesses, id)
 	if s.used.assignments < m.limits.assignments {
 		next.used.assignments++
-		switch {
-		case !next.commitOwnAssignment(id):
-			next.assignTask(id)
-			x.Emit(stepAssignment, id)
-		case s.hasCommittingRival(id):
+		next.assignTask(id)
+		x.Emit(stepAssignment, id)
+	}
+	if s.used.ownAssignments < m.limits.ownAssignments && next.commitOwnAssignment(id) {
+		if next.used.ownAssignments++; s.hasCommittingRival(id) {
 			x.Emit(stepRivalAssignment, id)
-		default:
+		} else {
 			x.Emit(stepOwnAssignment, id)
 		}
 	}
@@ -100,7 +100,7 @@ func (m *model) expandInstance(x *expansion, id uint8) {
 	s, next, n := x.Current, &x.Next, &x.Current.nodes[id]
 	// Each claim but the last needs two ballots: its own, and that of the bid that follows it.
 	for offset := uint8(1); offset <= min(maxClaimOffset, 2*m.limits.claims-1) && s.used.claims < m.limits.claims; offset++ {
-		if next.startClaim(id, offset) {
+		if (n.view == 0 || !m.claimsOnlyInFirstRange) && next.startClaim(id, offset) {
 			next.used.claims++
 			x.Emit(stepClaim, id, next.nodes[id].ballot)
 		}
@@ -176,7 +176,10 @@ func (m *model) expandRounds(x *expansion, id uint8) {
 
 func (m *model) expandWitness(x *expansion, setID, member uint8) {
 	s, w := x.Current, &x.Next.witnesses[setID][member]
-	x.EmitIf(m.deleteManifest(&x.Next, setID, member), stepDelete, member, setID)
+	if s.used.deletions < m.limits.deletions && m.deleteManifest(&x.Next, setID, member) {
+		x.Next.used.deletions++
+		x.Emit(stepDelete, member, setID)
+	}
 	for _, write := range s.delayedWrites[:s.delayedCount] {
 		x.EmitIf(write.target.id == setID && w.acceptWrite(write), stepDelayedWrite, write.ballot, member, setID)
 	}
