@@ -59,7 +59,7 @@ func (c *capacity) finishInterval(now time.Time) {
 	peakRate, limit := max(c.peakRate, ackedRate), c.computeRate(now)
 	switch {
 	case c.hasOverflowed:
-		limit = peakRate
+		limit = peakRate * c.computeForgettingFactor(now)
 	case limit > maxWindow/minRateInterval.Seconds():
 		limit = 0
 	case c.hasWaited:
@@ -95,7 +95,11 @@ func (c *capacity) computeRate(now time.Time) float64 {
 	if c.limit == 0 {
 		return math.Inf(1)
 	}
-	return c.limit * math.Exp2(float64(now.Sub(c.intervalStart))/float64(capacityDoublingTime))
+	return c.limit * c.computeForgettingFactor(now)
+}
+
+func (c *capacity) computeForgettingFactor(now time.Time) float64 {
+	return math.Exp2(float64(now.Sub(c.intervalStart)) / float64(capacityDoublingTime))
 }
 
 func (c *capacity) charge(now time.Time, size int) {
