@@ -37,6 +37,10 @@ stages:
 var furrowPath string
 
 func TestMain(m *testing.M) {
+	if config := os.Getenv(nodeProcessVariable); config != "" {
+		fmt.Fprintln(os.Stderr, runNodeProcess(config))
+		return
+	}
 	directory, err := os.MkdirTemp("", "furrow-e2e")
 	if err != nil {
 		panic(err)

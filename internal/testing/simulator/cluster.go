@@ -51,6 +51,8 @@ type Options struct {
 	Mesh *mesh.Config
 	// Labels replaces the labels of the first nodes. A map with several entries has no deterministic encoding.
 	Labels []map[string]string
+	// Architectures holds those of the first nodes. The others have none.
+	Architectures []string
 	// ProtocolVersion is the version that all nodes announce, if it is not the current one.
 	ProtocolVersion uint32
 	// WrapLauncher, if set, replaces the launcher of each node, for example to make steps take time.
@@ -73,6 +75,7 @@ type Cluster struct {
 	// bootstrapImage is the founder's disk directly after the bootstrap.
 	bootstrapImage sim.DiskImage
 
+	architectures   []string
 	protocolVersion uint32
 	wrapLauncher    func(platform.Clock, executor.Launcher) executor.Launcher
 }
@@ -87,7 +90,7 @@ func StartCluster(options Options) (*Cluster, error) {
 		handlers:  handlers.Stock(),
 		nodes:     map[string]*node.Node{},
 	}
-	c.protocolVersion = options.ProtocolVersion
+	c.architectures, c.protocolVersion = options.Architectures, options.ProtocolVersion
 	c.wrapLauncher = options.WrapLauncher
 	maps.Copy(c.handlers, options.Handlers)
 	c.World.Link = cmp.Or(options.Link, RadioLink)
@@ -115,6 +118,10 @@ func (c *Cluster) AddNode() *sim.Host {
 	if index < len(c.labels) {
 		labels = c.labels[index]
 	}
+	architecture := ""
+	if index < len(c.architectures) {
+		architecture = c.architectures[index]
+	}
 	host := c.World.AddHost(name, func(env platform.Env) {
 		launcher := executor.NewSimulatedLauncher(env.Clock, c.handlers)
 		if c.wrapLauncher != nil {
@@ -131,6 +138,7 @@ func (c *Cluster) AddNode() *sim.Host {
 				DiskLimit:   2 << 30,
 				Handlers:    slices.Sorted(maps.Keys(c.handlers)),
 
+				Architecture:         architecture,
 				OtherProtocolVersion: c.protocolVersion,
 			}},
 			Launcher:        launcher,
