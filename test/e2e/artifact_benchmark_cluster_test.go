@@ -12,7 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"syscall"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -135,16 +135,26 @@ func (c *processCluster) startNode(config nodeProcessConfig) *nodeProcess {
 	node.output, err = node.command.StdoutPipe()
 	require.NoError(c.b, err)
 	require.NoError(c.b, node.command.Start())
-	c.b.Cleanup(func() { node.stop() })
+	c.b.Cleanup(func() {
+		_ = node.command.Process.Kill() // Wait reports only that.
+		_ = node.command.Wait()
+	})
 	c.nodes = append(c.nodes, node)
 	return node
 }
 
-// stop returns the peak resident memory of the node, or of a task process if that was higher.
-func (n *nodeProcess) stop() (peakKiB int64) {
-	_ = n.command.Process.Kill() // Either fails only after an earlier call.
-	_ = n.command.Wait()
-	return int64(n.command.ProcessState.SysUsage().(*syscall.Rusage).Maxrss)
+// measurePeakMemory returns the highest resident memory of any node so far.
+func (c *processCluster) measurePeakMemory() (peakKiB int64) {
+	for _, node := range c.nodes {
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.command.Process.Pid))
+		require.NoError(c.b, err)
+		_, value, _ := strings.Cut(string(status), "VmHWM:")
+		var nodeKiB int64
+		_, err = fmt.Sscan(value, &nodeKiB)
+		require.NoError(c.b, err)
+		peakKiB = max(peakKiB, nodeKiB)
+	}
+	return peakKiB
 }
 
 func (c *processCluster) countReceivedBytes() []int64 {

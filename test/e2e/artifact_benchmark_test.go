@@ -180,6 +180,7 @@ func BenchmarkArtifactOnRadio(b *testing.B) {
 			d.deployVersion("line")
 			writeRandomFile(b, d.getDataPath(), modelBytes, 2)
 			b.ReportMetric(d.deployVersion("model").Seconds()/transferSeconds, "model-transfers")
+			b.ReportMetric(float64(d.measurePeakMemory()>>10), "peak-RSS-MiB")
 		})
 	}
 }
@@ -215,11 +216,7 @@ func BenchmarkArtifactOnLoopback(b *testing.B) {
 			}
 			d.deployVersion("submit")
 			d.deployVersion("line")
-			var peakKiB int64
-			for _, node := range d.nodes {
-				peakKiB = max(peakKiB, node.stop())
-			}
-			b.ReportMetric(float64(peakKiB>>10), "peak-RSS-MiB")
+			b.ReportMetric(float64(d.measurePeakMemory()>>10), "peak-RSS-MiB")
 		})
 	}
 }
