@@ -14,12 +14,35 @@ import (
 // and the voters to probe the suspect, and delays its verdict until they could have answered. A node that fails alone
 // causes neither these messages nor this delay.
 
+// suspectCensus counts a decider's undecided investigations that have current reports.
+type suspectCensus struct {
+	// Of accusedCount suspects, dueCount should have been reported by all observers, and partialCount of those lack two reports.
+	accusedCount, dueCount, partialCount int
+}
+
+func (c *suspectCensus) addInvestigation(current *investigation, now time.Duration, limits thresholds) {
+	if current.phase >= phaseDecided || !current.isAccusedNow(now) {
+		return
+	}
+	c.accusedCount++
+	if current.areReportsDue(now, limits) {
+		c.dueCount++
+		if len(current.accusations) < current.observerCount-1 {
+			c.partialCount++
+		}
+	}
+}
+
+// suggestsFailedRoutes reports whether most of several suspects are probably still heard by several observers. The loss of
+// about half of all nodes looks the same, so this justifies only a longer wait for the proof.
+func (c suspectCensus) suggestsFailedRoutes() bool {
+	return c.partialCount > maxObserverCount/2 && 2*c.partialCount >= c.dueCount
+}
+
 // requestProbesIfDue sends a round of probe requests if the evidence against a suspect is incomplete.
 func (d *decider) requestProbesIfDue(current *investigation, now time.Duration, limits thresholds) {
-	// Each observer reports two periods after its last heartbeat, at its next tick.
-	reportsDueAfter := min(limits.timeout, (2*maxObserverCount+1)*current.heartbeatInterval+limits.jitterAllowance+limits.responseTime/2)
-	if !d.state.HasProtocol4() || current.observerCount == 0 || now < current.nextRequestAt ||
-		current.getSilence(now) < reportsDueAfter || d.health.getHealth(current.node.Member.Name) == Failed ||
+	if !d.state.HasProtocol4() || !current.areReportsDue(now, limits) || now < current.nextRequestAt ||
+		d.health.getHealth(current.node.Member.Name) == Failed ||
 		len(current.accusations) >= current.observerCount && !d.majority.lacksSeveralVoters(now) {
 		return
 	}
@@ -56,6 +79,8 @@ func handleProbeRequest(env platform.Env, from ident.Member, request *detectorpb
 type routeEvidence struct {
 	lastSuspect string
 	lastReplyAt time.Duration
+	// doubtedUntil follows the last census that suggested failed routes. Refutations soon remove its suspects.
+	doubtedUntil time.Duration
 	// failedUntil is when the routes should have been repaired.
 	failedUntil time.Duration
 }

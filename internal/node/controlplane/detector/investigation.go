@@ -129,13 +129,18 @@ func (i *investigation) supportsSuspicion(now time.Duration, limits thresholds) 
 	return i.isAccusedNow(now) && isCorroborated && i.getSilence(now) >= limits.suspicionTimeout
 }
 
+// areReportsDue reports whether every running observer should have reported: two periods after its last heartbeat, at its next tick.
+func (i *investigation) areReportsDue(now time.Duration, limits thresholds) bool {
+	delay := (2*maxObserverCount+1)*i.heartbeatInterval + limits.jitterAllowance + limits.responseTime/2
+	return i.observerCount > 0 && i.getSilence(now) >= min(limits.timeout, delay)
+}
+
 // supportsAnnouncement reports whether the suspect's standbys should prepare their takeovers, which costs each a claim and a
-// copy of the recent inputs. If there are many suspects, and several observers have not reported this one, probably only
-// routes have failed.
+// copy of the recent inputs. If there are many suspects, missing reports suggest that only routes have failed.
 func (i *investigation) supportsAnnouncement(now time.Duration, limits thresholds, suspectCount int) bool {
-	return i.getSilence(now) >= limits.suspicionTimeout &&
-		(suspectCount <= maxObserverCount || len(i.accusations) >= i.observerCount-1 ||
-			i.getSilence(now) >= limits.timeout && now >= i.earliestVerdictAt)
+	missingCount, silence := i.observerCount-len(i.accusations), i.getSilence(now)
+	return silence >= limits.suspicionTimeout && (suspectCount <= maxObserverCount || missingCount <= 0 ||
+		missingCount == 1 && i.areReportsDue(now, limits) || silence >= limits.timeout && now >= i.earliestVerdictAt)
 }
 
 // supportsVerdict reports whether the silence has outlasted the timeout, and is still being reported.
