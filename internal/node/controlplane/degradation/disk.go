@@ -25,6 +25,8 @@ type TimedStore struct {
 	syncStartTimes   []time.Duration
 	lastSyncDuration time.Duration
 	lastSyncEndTime  time.Duration
+	// lastServiceTime is the part of lastSyncDuration that followed the end of the Sync before.
+	lastServiceTime  time.Duration
 	maxCapacityBytes int64
 }
 
@@ -37,10 +39,26 @@ func NewTimedStore(env platform.Env) *TimedStore {
 func (s *TimedStore) Sync(done func()) {
 	s.syncStartTimes = append(s.syncStartTimes, s.clock.Now())
 	s.Store.Sync(func() {
+		if serviceTime := s.measureServiceTime(); serviceTime > toleratedSyncTime || s.syncStartTimes[0] >= s.lastSyncEndTime { // One fsync may end many calls.
+			s.lastServiceTime = serviceTime
+		}
 		s.lastSyncEndTime = s.clock.Now()
 		s.lastSyncDuration, s.syncStartTimes = s.lastSyncEndTime-s.syncStartTimes[0], s.syncStartTimes[1:]
 		done()
 	})
+}
+
+// measureServiceTime returns for how long the disk has had a pending Sync and has ended none.
+func (s *TimedStore) measureServiceTime() time.Duration {
+	if len(s.syncStartTimes) == 0 {
+		return 0
+	}
+	return s.clock.Now() - max(s.syncStartTimes[0], s.lastSyncEndTime)
+}
+
+// measureSyncDuration returns the duration of the running fsync, or of the last one if that was longer.
+func (s *TimedStore) measureSyncDuration() time.Duration {
+	return max(s.lastServiceTime, s.measureServiceTime())
 }
 
 // probeIfIdle writes a record if no other write keeps the measurement current.

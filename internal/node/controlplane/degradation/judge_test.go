@@ -46,3 +46,16 @@ func TestPacketLossCountsOnlyWhileThePeerHasNoPresentLag(t *testing.T) {
 	assert.True(t, peer.isMuchWorse(report, 10*time.Millisecond))
 	assert.False(t, peer.isMuchWorse(report, 280*time.Millisecond), "the whole fleet has just become slow")
 }
+
+func TestBacklogAfterADiskStallIsReportedAsLoad(t *testing.T) {
+	const bytesPerSecond = 2_000_000
+	var j judge
+	for range 200 {
+		j.addSample(sample{time: j.last.time + sampleInterval, diskLag: 20 * time.Second})
+	}
+	assert.True(t, j.describeLag().GetHasDiskLag())
+
+	addSteadySamples(&j, 10*time.Second, time.Second, bytesPerSecond)
+	assert.False(t, j.describeLag().GetHasDiskLag())
+	assert.Greater(t, j.describeLag().GetTransferRate(), uint64(bytesPerSecond*3/4))
+}

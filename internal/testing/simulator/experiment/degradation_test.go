@@ -82,6 +82,7 @@ func TestRecoveredNodeReceivesOneTaskAtATime(t *testing.T) {
 	t.Parallel()
 	definition := loadTinyScenario(t)
 	definition.Duration, definition.Pipelines[0].Count, definition.Pipelines[0].InputRate = 50*time.Second, 15, 30
+	definition.Network.Fades = nil // One in a few hundred causes a failover, which suspends the rebalancing for a minute.
 	var assignmentTimes []time.Duration
 	runExperiment(t, definition, func(e *experiment.Experiment) {
 		name, fault := roles[0].selectNodes(e)[0], grayFaults[1].Fault
