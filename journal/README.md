@@ -7,6 +7,7 @@ bug, named by its id where it has one. [Open leads](open-leads.md) are suspicion
 
 - [Draining a backlog on full links](decisions/backlog-drain.md)
 - [Clients on narrow, fading and reordering radios](decisions/client-scarcity.md)
+- [Logs, deliveries and gateways under scarcity](decisions/log-scarcity.md)
 - [A fleet that is short of CPU](decisions/cpu-overload.md)
 - [Degraded nodes](decisions/degraded-nodes.md)
 - [Overload: backpressure by lag](decisions/overload.md)
