@@ -105,9 +105,15 @@ func describeTaskContents(tasks []*furrowv1.TaskStatus) (losses []string) {
 	for _, task := range tasks {
 		backlogCount += task.GetBacklogCount()
 		loss := "the state and timers of stage " + task.GetStage()
-		if task.GetKind() == "" || task.BacklogCount == nil {
+		switch {
+		case task.GetKind() == "" || task.BacklogCount == nil:
 			loss = "any state and messages of stage " + task.GetStage() + ", which did not report them"
-		} else if task.GetKind() == overview.KindStateless {
+		case task.GetKind() != overview.KindStateless:
+		case task.TimerCount == nil:
+			loss = "any timers of stage " + task.GetStage() + ", which did not report them"
+		case task.GetTimerCount() > 0:
+			loss = "the timers of stage " + task.GetStage()
+		default:
 			continue
 		}
 		if !slices.Contains(losses, loss) {

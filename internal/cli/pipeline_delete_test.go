@@ -27,7 +27,9 @@ func (deletionNode) GetPipelineStatus(
 	context.Context, *connect.Request[furrowv1.GetPipelineStatusRequest],
 ) (*connect.Response[furrowv1.PipelineStatus], error) {
 	return connect.NewResponse(&furrowv1.PipelineStatus{Id: 1, Tasks: []*furrowv1.TaskStatus{
-		{Stage: "ingest", Kind: "stateless", BacklogCount: new(uint64(3))},
+		{Stage: "ingest", Kind: "stateless", BacklogCount: new(uint64(3)), TimerCount: new(uint64(0))},
+		{Stage: "remind", Kind: "stateless", BacklogCount: new(uint64(0)), TimerCount: new(uint64(2))},
+		{Stage: "old", Kind: "stateless", BacklogCount: new(uint64(0))},
 		{Stage: "count", Kind: "keyed", BacklogCount: new(uint64(4))}, {Stage: "count", Partition: 1, Kind: "keyed", BacklogCount: new(uint64(0))},
 		{Stage: "map"},
 	}}), nil
@@ -67,6 +69,8 @@ func TestDeletionNamesItsLossesAndAppliesOnlyToTheConfirmedPipeline(t *testing.T
   - 12 results that consumer "office" has not acknowledged
   - 1 dead letter that no consumer has read
   - any unread results of the tasks that did not report: map/0
+  - the timers of stage remind
+  - any timers of stage old, which did not report them
   - the state and timers of stage count
   - any state and messages of stage map, which did not report them
   - 7 unprocessed messages

@@ -604,9 +604,11 @@ type TaskStatus struct {
 	Standby           string   `protobuf:"bytes,9,opt,name=standby,proto3" json:"standby,omitempty"`
 	IsUnderReplicated bool     `protobuf:"varint,10,opt,name=is_under_replicated,json=isUnderReplicated,proto3" json:"is_under_replicated,omitempty"`
 	// The counts and retained_bytes are absent unless the owner has read the log and answered.
-	InputCount    *uint64 `protobuf:"varint,11,opt,name=input_count,json=inputCount,proto3,oneof" json:"input_count,omitempty"`
-	OutputCount   *uint64 `protobuf:"varint,12,opt,name=output_count,json=outputCount,proto3,oneof" json:"output_count,omitempty"`
-	BacklogCount  *uint64 `protobuf:"varint,13,opt,name=backlog_count,json=backlogCount,proto3,oneof" json:"backlog_count,omitempty"`
+	InputCount   *uint64 `protobuf:"varint,11,opt,name=input_count,json=inputCount,proto3,oneof" json:"input_count,omitempty"`
+	OutputCount  *uint64 `protobuf:"varint,12,opt,name=output_count,json=outputCount,proto3,oneof" json:"output_count,omitempty"`
+	BacklogCount *uint64 `protobuf:"varint,13,opt,name=backlog_count,json=backlogCount,proto3,oneof" json:"backlog_count,omitempty"`
+	// The pending timers. An owner of an earlier release does not report them.
+	TimerCount    *uint64 `protobuf:"varint,161,opt,name=timer_count,json=timerCount,proto3,oneof" json:"timer_count,omitempty"`
 	RetainedBytes *int64  `protobuf:"varint,14,opt,name=retained_bytes,json=retainedBytes,proto3,oneof" json:"retained_bytes,omitempty"`
 	// The task's id in the logs of the nodes.
 	Id string `protobuf:"bytes,15,opt,name=id,proto3" json:"id,omitempty"`
@@ -734,6 +736,13 @@ func (x *TaskStatus) GetOutputCount() uint64 {
 func (x *TaskStatus) GetBacklogCount() uint64 {
 	if x != nil && x.BacklogCount != nil {
 		return *x.BacklogCount
+	}
+	return 0
+}
+
+func (x *TaskStatus) GetTimerCount() uint64 {
+	if x != nil && x.TimerCount != nil {
+		return *x.TimerCount
 	}
 	return 0
 }
@@ -1147,7 +1156,7 @@ const file_furrow_v1_pipeline_api_proto_rawDesc = "" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x1b\n" +
 	"\tis_paused\x18\x04 \x01(\bR\bisPaused\x12+\n" +
 	"\x05tasks\x18\x05 \x03(\v2\x15.furrow.v1.TaskStatusR\x05tasks\x12)\n" +
-	"\x06health\x182 \x01(\v2\x11.furrow.v1.HealthR\x06health\"\xd4\x04\n" +
+	"\x06health\x182 \x01(\v2\x11.furrow.v1.HealthR\x06health\"\x8b\x05\n" +
 	"\n" +
 	"TaskStatus\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x14\n" +
@@ -1164,14 +1173,17 @@ const file_furrow_v1_pipeline_api_proto_rawDesc = "" +
 	"\vinput_count\x18\v \x01(\x04H\x00R\n" +
 	"inputCount\x88\x01\x01\x12&\n" +
 	"\foutput_count\x18\f \x01(\x04H\x01R\voutputCount\x88\x01\x01\x12(\n" +
-	"\rbacklog_count\x18\r \x01(\x04H\x02R\fbacklogCount\x88\x01\x01\x12*\n" +
-	"\x0eretained_bytes\x18\x0e \x01(\x03H\x03R\rretainedBytes\x88\x01\x01\x12\x0e\n" +
+	"\rbacklog_count\x18\r \x01(\x04H\x02R\fbacklogCount\x88\x01\x01\x12%\n" +
+	"\vtimer_count\x18\xa1\x01 \x01(\x04H\x03R\n" +
+	"timerCount\x88\x01\x01\x12*\n" +
+	"\x0eretained_bytes\x18\x0e \x01(\x03H\x04R\rretainedBytes\x88\x01\x01\x12\x0e\n" +
 	"\x02id\x18\x0f \x01(\tR\x02id\x12\x13\n" +
 	"\x04kind\x18\xa0\x01 \x01(\tR\x04kind\x12)\n" +
 	"\x06health\x182 \x01(\v2\x11.furrow.v1.HealthR\x06healthB\x0e\n" +
 	"\f_input_countB\x0f\n" +
 	"\r_output_countB\x10\n" +
-	"\x0e_backlog_countB\x11\n" +
+	"\x0e_backlog_countB\x0e\n" +
+	"\f_timer_countB\x11\n" +
 	"\x0f_retained_bytes\"\x9f\x01\n" +
 	"\x18SetPipelinePausedRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +

@@ -253,6 +253,15 @@ func (b *Inbox) CountBacklog() uint64 {
 	return count
 }
 
+// CountTakenAfter returns the number of messages that follow positions, and have been taken.
+func (b *Inbox) CountTakenAfter(positions steplog.InputPositions) uint64 {
+	var count uint64
+	for _, in := range b.inputs {
+		count += in.position.Sequence - min(in.position.Sequence, positions[in.upstream].Sequence)
+	}
+	return count
+}
+
 // IsReceiving reports whether an upstream task has yet to answer, or to send committed messages for which it has credit.
 func (b *Inbox) IsReceiving() bool {
 	return slices.ContainsFunc(b.inputs, func(in *input) bool { return in.subscription != nil && in.subscription.isReceiving() })

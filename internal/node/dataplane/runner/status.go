@@ -103,7 +103,8 @@ func (t *runningTask) addStatus(status *taskstatus.Status) {
 	state := t.appender.State()
 	status.HasCounts, status.InputCount, status.OutputCount = true, state.InputCount(), state.OutputCount()
 	status.DeadLetterCount, status.Consumers = state.Output(steplog.DeadLetterEdge).Sequence, t.cursors.ListConsumers()
-	status.RecoveryTime, status.BacklogCount = t.recoveryTime, status.BacklogCount+uint64(t.producers.CountQueued())
+	status.RecoveryTime, status.TimerCount = t.recoveryTime, uint64(state.CountTimers())
+	status.BacklogCount += t.inbox.CountTakenAfter(state.CopyInputs()) + uint64(t.producers.CountQueued())
 	if t.code.AddStatus(status); t.router.HasEnded() { // A takeover leaves the inbox at the last checkpoint, because an ended task replays no step.
 		status.BacklogCount = 0
 	}

@@ -59,6 +59,9 @@ func (s *State) ListTimers() []*steplogpb.Timer { return s.timers.listTimers() }
 // HasTimers reports whether a timer is pending.
 func (s *State) HasTimers() bool { return len(s.timers.byName) > 0 }
 
+// CountTimers returns the number of pending timers.
+func (s *State) CountTimers() int { return len(s.timers.byName) }
+
 // HasUnexpiredTimers reports whether logging elapsed time may bring a pending timer closer to its expiry.
 func (s *State) HasUnexpiredTimers() bool { return s.timers.hasUnexpired() }
 

@@ -57,9 +57,6 @@ func (m *Machine) GetCallTime() time.Duration {
 	return m.Env.Clock.Now() - m.callStartTime
 }
 
-// CountBacklog counts the messages of upstream tasks that have left the inbox, and wait for a batch.
-func (m *Machine) CountBacklog() uint64 { return m.inputs.countRequeuedInputs() }
-
 // RequiresCheckpoint reports whether no step may run, and the instance may not end, before a checkpoint. isOutdated
 // means that the stage has other code now.
 func (m *Machine) RequiresCheckpoint(isOutdated bool) bool {

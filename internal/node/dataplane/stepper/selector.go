@@ -106,14 +106,6 @@ func (s *inputSelector) needsOwnBatch(next *Step) bool {
 	return next.attemptCount > 0 || s.interrupted.isFailedMessage(next.Message.ID)
 }
 
-// countRequeuedInputs counts the messages of upstream tasks that have left the inbox, and wait for a batch.
-func (s *inputSelector) countRequeuedInputs() uint64 {
-	if !s.Inbox.HasUpstream() {
-		return 0
-	}
-	return uint64(len(s.requeued))
-}
-
 func (s *inputSelector) hasRunnableTimer() bool {
 	return !s.Router.AwaitsMovedState() && s.timers.hasExpiredBy(s.Env.Clock.Now()) && (s.deferred == nil || s.deferred.Logged.GetTimer() == nil)
 }

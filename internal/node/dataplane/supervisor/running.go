@@ -208,6 +208,6 @@ func (r *Running) GetFailure() (failure taskstatus.Condition, isStopped bool) {
 // AddStatus completes status with what only the instance knows.
 func (r *Running) AddStatus(status *taskstatus.Status) {
 	if status.CodeRevisions = r.revisions; r.machine != nil {
-		status.CallTime, status.BacklogCount = r.machine.GetCallTime(), status.BacklogCount+r.machine.CountBacklog()
+		status.CallTime = r.machine.GetCallTime()
 	}
 }

@@ -71,7 +71,7 @@ type Status struct {
 	// Replicas names the nodes that store new entries, owner first.
 	Replicas          []string
 	IsUnderReplicated bool
-	// InputCount and OutputCount count the logged messages of all epochs. BacklogCount counts those that wait.
+	// InputCount and OutputCount count the logged messages of all epochs. BacklogCount counts the inputs whose steps are not logged.
 	InputCount, OutputCount, BacklogCount uint64
 	// HasCounts is false, and InputCount and OutputCount are zero, until the log has been read.
 	HasCounts     bool
@@ -83,9 +83,9 @@ type Status struct {
 	CodeRevisions
 	// CallTime is how long the present call of the task's code has run, or zero between calls.
 	CallTime time.Duration
-	// DeadLetterCount and Consumers are set if HasCounts.
-	DeadLetterCount uint64
-	Consumers       []Consumer
+	// DeadLetterCount, TimerCount and Consumers are set if HasCounts.
+	DeadLetterCount, TimerCount uint64
+	Consumers                   []Consumer
 	// BlockingConsumer is set if the task is Blocked because that consumer's messages fill a disk.
 	BlockingConsumer *Consumer
 	// IsBlockedByTask means that the task is Blocked because the inputs of a downstream task fill a disk.

@@ -56,7 +56,7 @@ func TestSlowStageIsLateByItsBacklog(t *testing.T) {
 	f := startFixture(t, 3, "handler: identity, config: {step_time: 10s}")
 	f.startConsumer("report")
 	f.publish(606, 0, time.Millisecond)
-	health := f.requireHealth(61*time.Second, "late", `^detect/0: 599 messages wait, which takes (9|10)\d min`, "furrow task move survey detect --to NODE")
+	health := f.requireHealth(61*time.Second, "late", `^detect/0: 600 messages wait, which takes (9|10)\d min`, "furrow task move survey detect --to NODE")
 	require.InEpsilon(t, (100 * time.Minute).Milliseconds(), health.GetLagMs(), 0.1)
 
 	require.NoError(t, f.Execute(f.DrawActiveNode(), controlstate.SetPaused{ID: f.pipeline.ID, IsPaused: true}))

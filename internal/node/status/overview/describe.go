@@ -90,7 +90,7 @@ func (r *TaskRow) ApplyStatus(status *querypb.TaskStatus) {
 	r.HasConsumers = status.GetHasCounts() && status.GetHealth() != nil
 	if status.GetHasCounts() {
 		r.InputCount, r.OutputCount = new(status.GetInputCount()), new(status.GetOutputCount())
-		r.BacklogCount, r.RetainedBytes = new(status.GetBacklogCount()), new(status.GetRetainedBytes())
+		r.BacklogCount, r.TimerCount, r.RetainedBytes = new(status.GetBacklogCount()), status.TimerCount, new(status.GetRetainedBytes())
 	}
 	if r.Health = status.GetHealth(); r.Health == nil {
 		r.markUnassessed()

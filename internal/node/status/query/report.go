@@ -96,6 +96,7 @@ func encodeStatus(status health.TaskStatus) *querypb.TaskStatus {
 		InputCount:        status.InputCount,
 		OutputCount:       status.OutputCount,
 		BacklogCount:      status.BacklogCount,
+		TimerCount:        new(status.TimerCount),
 		RetainedBytes:     status.RetainedBytes,
 		HasCounts:         status.HasCounts,
 		RecoveryMs:        uint64(status.RecoveryTime.Milliseconds()),

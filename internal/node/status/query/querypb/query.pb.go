@@ -611,15 +611,17 @@ type TaskStatus struct {
 	InputCount        uint64             `protobuf:"varint,7,opt,name=input_count,json=inputCount,proto3" json:"input_count,omitempty"`
 	OutputCount       uint64             `protobuf:"varint,8,opt,name=output_count,json=outputCount,proto3" json:"output_count,omitempty"`
 	BacklogCount      uint64             `protobuf:"varint,9,opt,name=backlog_count,json=backlogCount,proto3" json:"backlog_count,omitempty"`
-	RetainedBytes     int64              `protobuf:"varint,10,opt,name=retained_bytes,json=retainedBytes,proto3" json:"retained_bytes,omitempty"`
-	HasCounts         bool               `protobuf:"varint,11,opt,name=has_counts,json=hasCounts,proto3" json:"has_counts,omitempty"`
-	RecoveryMs        uint64             `protobuf:"varint,12,opt,name=recovery_ms,json=recoveryMs,proto3" json:"recovery_ms,omitempty"`
-	StatelessRevision uint64             `protobuf:"varint,13,opt,name=stateless_revision,json=statelessRevision,proto3" json:"stateless_revision,omitempty"`
-	KeyedRevision     uint64             `protobuf:"varint,60,opt,name=keyed_revision,json=keyedRevision,proto3" json:"keyed_revision,omitempty"`
-	StatefulRevision  uint64             `protobuf:"varint,61,opt,name=stateful_revision,json=statefulRevision,proto3" json:"stateful_revision,omitempty"`
-	Health            *v1.Health         `protobuf:"bytes,50,opt,name=health,proto3" json:"health,omitempty"`
-	Consumers         []*v1.Consumer     `protobuf:"bytes,51,rep,name=consumers,proto3" json:"consumers,omitempty"`
-	DetectionMs       uint64             `protobuf:"varint,52,opt,name=detection_ms,json=detectionMs,proto3" json:"detection_ms,omitempty"`
+	// Absent before protocol version 4.
+	TimerCount        *uint64        `protobuf:"varint,161,opt,name=timer_count,json=timerCount,proto3,oneof" json:"timer_count,omitempty"`
+	RetainedBytes     int64          `protobuf:"varint,10,opt,name=retained_bytes,json=retainedBytes,proto3" json:"retained_bytes,omitempty"`
+	HasCounts         bool           `protobuf:"varint,11,opt,name=has_counts,json=hasCounts,proto3" json:"has_counts,omitempty"`
+	RecoveryMs        uint64         `protobuf:"varint,12,opt,name=recovery_ms,json=recoveryMs,proto3" json:"recovery_ms,omitempty"`
+	StatelessRevision uint64         `protobuf:"varint,13,opt,name=stateless_revision,json=statelessRevision,proto3" json:"stateless_revision,omitempty"`
+	KeyedRevision     uint64         `protobuf:"varint,60,opt,name=keyed_revision,json=keyedRevision,proto3" json:"keyed_revision,omitempty"`
+	StatefulRevision  uint64         `protobuf:"varint,61,opt,name=stateful_revision,json=statefulRevision,proto3" json:"stateful_revision,omitempty"`
+	Health            *v1.Health     `protobuf:"bytes,50,opt,name=health,proto3" json:"health,omitempty"`
+	Consumers         []*v1.Consumer `protobuf:"bytes,51,rep,name=consumers,proto3" json:"consumers,omitempty"`
+	DetectionMs       uint64         `protobuf:"varint,52,opt,name=detection_ms,json=detectionMs,proto3" json:"detection_ms,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -720,6 +722,13 @@ func (x *TaskStatus) GetOutputCount() uint64 {
 func (x *TaskStatus) GetBacklogCount() uint64 {
 	if x != nil {
 		return x.BacklogCount
+	}
+	return 0
+}
+
+func (x *TaskStatus) GetTimerCount() uint64 {
+	if x != nil && x.TimerCount != nil {
+		return *x.TimerCount
 	}
 	return 0
 }
@@ -845,7 +854,7 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x16\n" +
 	"\x06ballot\x18\x02 \x01(\x04R\x06ballot\x12\x18\n" +
 	"\acounter\x18\x03 \x01(\x04R\acounter\x12\x1a\n" +
-	"\breplicas\x18\x04 \x03(\tR\breplicas\"\xb8\x05\n" +
+	"\breplicas\x18\x04 \x03(\tR\breplicas\"\xef\x05\n" +
 	"\n" +
 	"TaskStatus\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
@@ -859,6 +868,8 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"inputCount\x12!\n" +
 	"\foutput_count\x18\b \x01(\x04R\voutputCount\x12#\n" +
 	"\rbacklog_count\x18\t \x01(\x04R\fbacklogCount\x12%\n" +
+	"\vtimer_count\x18\xa1\x01 \x01(\x04H\x00R\n" +
+	"timerCount\x88\x01\x01\x12%\n" +
 	"\x0eretained_bytes\x18\n" +
 	" \x01(\x03R\rretainedBytes\x12\x1d\n" +
 	"\n" +
@@ -870,7 +881,8 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\x11stateful_revision\x18= \x01(\x04R\x10statefulRevision\x12)\n" +
 	"\x06health\x182 \x01(\v2\x11.furrow.v1.HealthR\x06health\x121\n" +
 	"\tconsumers\x183 \x03(\v2\x13.furrow.v1.ConsumerR\tconsumers\x12!\n" +
-	"\fdetection_ms\x184 \x01(\x04R\vdetectionMsB:Z8furrow.example/furrow/internal/node/status/query/querypbb\x06proto3"
+	"\fdetection_ms\x184 \x01(\x04R\vdetectionMsB\x0e\n" +
+	"\f_timer_countB:Z8furrow.example/furrow/internal/node/status/query/querypbb\x06proto3"
 
 var (
 	file_furrow_query_v1_query_proto_rawDescOnce sync.Once
@@ -932,6 +944,7 @@ func file_furrow_query_v1_query_proto_init() {
 		(*Envelope_Report)(nil),
 	}
 	file_furrow_query_v1_query_proto_msgTypes[1].OneofWrappers = []any{}
+	file_furrow_query_v1_query_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -683,6 +683,13 @@ func (m *TaskStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimerCount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.TimerCount))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.Cause != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cause))
 		i--
@@ -1178,6 +1185,9 @@ func (m *TaskStatus) SizeVT() (n int) {
 	}
 	if m.Cause != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Cause))
+	}
+	if m.TimerCount != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.TimerCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3019,6 +3029,26 @@ func (m *TaskStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 161:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimerCount", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TimerCount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
