@@ -14,6 +14,8 @@ const (
 	minAckTimeoutMargin = 5 * time.Millisecond
 	// secondCopyDelay keeps the two copies of an express message out of the same burst of loss.
 	secondCopyDelay = 5 * time.Millisecond
+	// onePacketBytes of messages fit in a packet of the smallest MTU.
+	onePacketBytes = platform.MaxHeartbeatBytes
 	// smallMessageBytes covers the replies of the protocols, which cost little to repeat in every probe.
 	smallMessageBytes = 256
 )
@@ -101,9 +103,12 @@ func (p *peer) sendProbeIfDue(now time.Time) {
 	if p.isSilent(now) || p.stall.hasFadeEnded {
 		p.path.RecordFade()
 	}
+	delay := t.budget.ComputeProbeDelay(now, t.TimeScale(), p.estimateRTT(), p.measureSilence(now))
+	if !p.path.IsStalled() && !congestion.IsCopyUseful(&p.path, t.TimeScale()) { // Most first probes are answered.
+		delay = max(delay, p.computeAckTimeout())
+	}
 	p.startStall(now)
-	p.stall.hasFadeEnded = false
-	p.stall.nextProbeTime = now.Add(t.budget.ComputeProbeDelay(now, t.TimeScale(), p.estimateRTT(), p.measureSilence(now)))
+	p.stall.nextProbeTime, p.stall.hasFadeEnded = now.Add(delay), false
 }
 
 // selectProbeSpans returns the copies for the next probe. The first probe assumes that the last packets were lost, and the
@@ -111,11 +116,14 @@ func (p *peer) sendProbeIfDue(now time.Time) {
 func (p *peer) selectProbeSpans(now time.Time) (copies []span, copiedBytes int) {
 	t, isFirstProbe := p.transport, !p.path.IsStalled()
 	mayBeFade := p.measureSilence(now) < 2*t.TimeScale().FailureTimeout()
-	if !isFirstProbe && !mayBeFade {
-		return nil, 0
+	var isAllowed bool
+	switch {
+	case isFirstProbe: // A small copy costs less than the retransmission and the second ack that it saves.
+		isAllowed = p.path.BytesInFlight() <= onePacketBytes || p.hasSpareCapacity(now)
+	case mayBeFade:
+		isAllowed = p.stall.hasFadeEnded || p.hasSpareCapacity(now) && congestion.IsCopyUseful(&p.path, t.TimeScale())
 	}
-	isAllowed := p.hasSpareCapacity(now) && (isFirstProbe || congestion.IsCopyUseful(&p.path, t.TimeScale()))
-	if !isAllowed && !p.stall.hasFadeEnded || p.path.ComputeRateDelay(now, true) > 0 {
+	if !isAllowed || p.path.ComputeRateDelay(now, true) > 0 {
 		return nil, 0
 	}
 	for _, sent := range p.flight.spans {

@@ -178,3 +178,24 @@ func TestLostDatagramsCauseNoAcks(t *testing.T) {
 		require.LessOrEqual(t, b.radio.Stats().SentPackets, uint64(duration/pingInterval))
 	})
 }
+
+func TestLostSmallMessageCostsOnePacketDespiteASpentBudget(t *testing.T) {
+	link := narrowLink
+	link.RoundTripTime, link.Jitter, link.Loss = 145*time.Millisecond, 0, 0
+	runOnStar(t, link, 20, false, func(t *testing.T, flows []flow, sleep func(time.Duration)) {
+		hub, live := flows[0].from, flows[0].to
+		hub.SetTimeScale(longFadeScale)
+		for _, f := range flows[1:] {
+			f.to.radio.SetConnected(false)
+			hub.sendMessage(f.to.self.Name, platform.ClassData, 100)
+		}
+		sleep(time.Second)
+		live.radio.SetConnected(false)
+		hub.sendMessage(live.self.Name, platform.ClassData, 500)
+		sleep(link.RoundTripTime)
+		live.radio.SetConnected(true)
+		sleep(2 * time.Second)
+		require.Len(t, live.listReceipts(), 1)
+		require.EqualValues(t, 1, live.radio.Stats().ReceivedPackets)
+	})
+}
