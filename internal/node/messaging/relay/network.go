@@ -119,14 +119,8 @@ func (n *Network) watchRoute(path *route) {
 func (n *Network) checkWatchedRoutes() {
 	watched := n.watchedRoutes
 	n.watchedRoutes = nil
-	silentCount := 0
 	for _, path := range watched {
-		if path.measureDirectSilence() >= path.getTimeout() && !path.isPeerDown() {
-			silentCount++
-		}
-	}
-	for _, path := range watched {
-		if path.isWatched = false; path.checkSilence(silentCount) {
+		if path.isWatched = false; path.checkSilence() {
 			n.watchRoute(path)
 		}
 	}

@@ -125,7 +125,7 @@ func TestFailedRouteToSeveralPeersIsRelayedOnlyIfItLasts(t *testing.T) {
 	}
 	c.RunFor(2200 * time.Millisecond)
 	require.Equal(t, peers, c.contactedNames)
-	c.RunFor(2 * time.Second)
+	c.RunFor(2500 * time.Millisecond)
 	for _, name := range peers {
 		require.Equal(t, "e", c.networks["a"].findFirstHop(name))
 	}
