@@ -73,8 +73,8 @@ of 2.75 and 2.96 s. Waiting is slightly slower, and much cheaper. With one hung 
 **All CPUs at 0.6:** 24 nodes. The first commit raised the results from 80 to 114 a second, and cut the changes of followers from 68 to 7 (one seed). On the final code, which
 delivers 146, switching all of it off gives 143. Other changes, probably to the detector and the degradation monitor, now prevent the timeouts that it answers.
 
-**Reads of deleted pipelines:** on `narrowband`, the collector and the suspensions made about 180 fewer in 83 s after the second step (436 to 258, other seeds). The count of the
-rest matches that of the clients' new streams.
+**Reads of deleted pipelines:** with the collector's reads batched, `narrowband` still made 436 consensus reads in 84 s. Without those of the suspensions, another seed made 258,
+about as many as its clients opened streams.
 
 ## What a small step costs
 
@@ -90,7 +90,7 @@ and empty writes are 0.7 a second. Probes of idle subscriptions and polls of gat
 
 ## Wrong guesses and failures
 
-- **Deadlines from an inflated measurement.** Three liveness failures in 2,000 seeds had one cause. During faults, T rose to 3 s or more and the round trip to about 10 s, and a
+- **Deadlines from an inflated measurement.** Five seeds of a run of 2,000 for each kind of trial failed on liveness, with one cause. During faults, T rose to 3 s or more and the round trip to about 10 s, and a
   deadline that was computed then lasted for a minute after they had ended. In one, the delay after a mass failure held back a witness replacement for 13 s, and two more lost disks
   blocked the task for good. Long waits now store their start, retries limit the round trip, and that delay no longer applies to required replacements.
 - Counting a witness's reply to a manifest as an answer to a probe saved few probes, and let a planned change choose a node that had just become unreachable.
