@@ -130,3 +130,17 @@ func TestFailedRouteToSeveralPeersIsRelayedOnlyIfItLasts(t *testing.T) {
 		require.Equal(t, "e", c.networks["a"].findFirstHop(name))
 	}
 }
+
+func TestOverloadedNodeDefersItsSearchButFindsARelay(t *testing.T) {
+	c := startTestCluster()
+	c.Link.HasTransport, c.Link.BytesPerSecond = true, 200<<10
+	for range 100 {
+		c.networks["a"].Send("c", platform.ServiceLog, platform.ClassData, &relaypb.Message{Payload: make([]byte, 100<<10)})
+	}
+	c.Block("a", "b")
+	c.sendMessages(5 * time.Second)
+	require.Equal(t, []string{"c", "b"}, c.contactedNames)
+	c.sendMessages(5 * time.Second)
+	require.True(t, c.networks["a"].MeasureUplink().IsBehind())
+	require.NotEqual(t, "b", c.networks["a"].findFirstHop("b"))
+}
