@@ -14,6 +14,7 @@ bug, named by its id where it has one. [Open leads](open-leads.md) are suspicion
 - [When few nodes inherit all tasks of a class](decisions/overloaded-survivors.md)
 - [Packets per node](decisions/packets-per-node.md)
 - [The radio is the bottleneck, one node at a time](decisions/radio-load.md)
+- [A transport that sends less when its link is full](decisions/transport-scarcity.md)
 - [Voters that sustained their own overload](decisions/slow-voters.md)
 
 ## Network

@@ -8,11 +8,12 @@
 // All messages travel in packets that are sealed with those keys (wire.go, session.go):
 //
 //   - Send puts a message in one of the peer's lanes, by priority (lane.go).
-//   - One scheduler cuts the lanes of all peers into packets, as the congestion windows allow (scheduler.go, transmit.go).
+//   - One scheduler cuts the lanes of all peers into packets, as windows and measured rates allow (scheduler.go, transmit.go).
 //   - The receiver reassembles the messages (receive.go, reassembly.go) and passes them to the event loop (inbox.go).
 //   - It acknowledges ranges of packet numbers, in a packet that it sends anyway if there is one (ack.go).
 //   - A small reply gets no packet for its ack, because the probe of its request recovers it (deferral.go).
-//   - The sender repeats the fragments of lost packets, and probes a silent peer at a steady rate (recovery.go).
+//   - The sender repeats the fragments of lost packets, but waits for those that are only late (recovery.go, reordering.go).
+//   - It probes a silent peer. Probes and redundant copies come from one budget per node (probe.go).
 //   - Packets fit an MTU of 1,280 until a padded probe proves that the path carries more (package pathmtu).
 //   - When a silence ends, it spreads the messages that waited over a third of that time (backlog.go).
 //
