@@ -80,7 +80,7 @@ func (c *Client) UploadChunks(ctx context.Context, artifact *Artifact, options U
 	for retries := (retrySchedule{client: c}); ; {
 		address, err := c.FindLiveNode(ctx)
 		if err == nil {
-			err = u.uploadToNode(withBulkTimeout(ctx), address)
+			err = u.uploadToNode(withBulkTimeout(ctx), address, !c.config.DisableDiscovery)
 		}
 		switch code := errcode.Of(err); {
 		case code == errcode.NoQuorum && !wasRefused && c.probeNodes(ctx).isConnected: // As in callMutation.
@@ -106,28 +106,43 @@ type chunkUpload struct {
 // errUploadEnded cancels the calls for chunks that no node needs any more.
 var errUploadEnded = errors.New("the upload has ended")
 
-func (u *chunkUpload) uploadToNode(ctx context.Context, address string) error {
+// redirectError ends an upload before its start.
+type redirectError struct{ address string }
+
+func (e redirectError) Error() string { return "the upload continues at " + e.address }
+
+func (u *chunkUpload) uploadToNode(ctx context.Context, address string, allowsRedirect bool) error {
 	requested := make(chan chunktree.Hash, maxQueuedRequests)
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return u.pollRequests(ctx, address, requested) })
+	group, callCtx := errgroup.WithContext(ctx)
+	group.Go(func() error { return u.pollRequests(callCtx, address, allowsRedirect, requested) })
 	for range putCallCount {
-		group.Go(func() error { return u.sendChunks(ctx, address, requested) })
+		group.Go(func() error { return u.sendChunks(callCtx, address, requested) })
 	}
-	if err := group.Wait(); !errors.Is(err, errUploadEnded) {
-		return err
+	err := group.Wait()
+	if redirect, isRedirect := errors.AsType[redirectError](err); isRedirect {
+		probeCtx, cancel := context.WithTimeout(ctx, 2*u.client.timeScale.getScale().FailureTimeout())
+		defer cancel()
+		if u.client.probeNode(probeCtx, redirect.address).isConnected { // The client may reach only some nodes.
+			address = redirect.address
+		}
+		return u.uploadToNode(ctx, address, false)
+	} else if errors.Is(err, errUploadEnded) {
+		return nil
 	}
-	return nil
+	return err
 }
 
-func (u *chunkUpload) pollRequests(ctx context.Context, address string, requested chan<- chunktree.Hash) error {
+func (u *chunkUpload) pollRequests(ctx context.Context, address string, allowsRedirect bool, requested chan<- chunktree.Hash) error {
 	request := &furrowv1.PollUploadRequest{
 		Hash: u.artifact.Hash(), StoredBytes: u.artifact.tree.StoredBytes, UnpackedBytes: u.artifact.source.UnpackedBytes,
-		Pipeline: u.options.Pipeline, Uses: u.options.Uses,
+		Pipeline: u.options.Pipeline, Uses: u.options.Uses, AllowsRedirect: allowsRedirect,
 	}
 	for {
 		response, err := callNode(ctx, u.client, address, u.callPollUpload, request)
 		if err != nil {
 			return err
+		} else if response.GetHolderAddress() != "" {
+			return redirectError{response.GetHolderAddress()}
 		}
 		u.updateProgress(func(progress *UploadProgress) {
 			if progress.IsStored = response.GetIsStored(); response.MissingBytes != nil {

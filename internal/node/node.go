@@ -73,6 +73,7 @@ func New(env platform.Env, config Config) *Node {
 	n.Query.CheckStart = n.Runner.CheckStart
 	n.Spool = spool.New(env, n.Control, n.Gateway, config.SpoolLimitBytes)
 	n.Query.ListSpools, n.Query.HasNeededArtifact = n.Spool.ListStatuses, n.Artifacts.HasNeededCopy
+	n.Query.IsDownloading = n.Artifacts.IsDownloading
 	n.Query.IsUp = func(name string) bool {
 		record, found := n.Control.State().Node(name)
 		return found && record.Status == controlstate.NodeUp

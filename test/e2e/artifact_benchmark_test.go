@@ -77,7 +77,8 @@ func (d *deployment) deployVersion(name string) (duration time.Duration) {
 	require.NoError(b, uploads.Wait())
 	b.ReportMetric(time.Since(startTime).Seconds(), name+"-upload-s")
 	d.applyDefinition(&furrowv1.PipelineSpec{Name: "deployed", Stages: []*furrowv1.StageSpec{stage}})
-	for !d.probeTasks() {
+	for isCurrent := false; !isCurrent; {
+		isCurrent = d.probeTasks()
 	}
 	duration = time.Since(startTime)
 	b.ReportMetric(duration.Seconds(), name+"-s")
@@ -148,7 +149,8 @@ func startLatencyProbe(b *testing.B, connection *client.Client) (report func(nam
 	require.NoError(b, sendMessage(b.Context()))
 	latencies = nil
 	go func(ctx context.Context) {
-		for sendMessage(ctx) == nil {
+		for err := error(nil); err == nil; {
+			err = sendMessage(ctx)
 		}
 	}(b.Context())
 	return func(name string) {

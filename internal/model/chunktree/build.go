@@ -104,8 +104,9 @@ func (b *builder) finishPage() {
 func (b *builder) addIndexChunk(message interface{ MarshalVT() ([]byte, error) }) *furrowv1.ChunkReference {
 	content, _ := message.MarshalVT() // Generated proto3 encoders have no failure case.
 	hash := Hash(sha256.Sum256(content))
-	b.indexChunks[hash] = content
-	b.StoredBytes += int64(len(content))
+	if b.indexChunks[hash] == nil {
+		b.indexChunks[hash], b.StoredBytes = content, b.StoredBytes+int64(len(EncodeChunk(content)))
+	}
 	return &furrowv1.ChunkReference{Hash: hash[:], SizeBytes: uint32(len(content))}
 }
 

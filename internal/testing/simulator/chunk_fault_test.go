@@ -210,7 +210,7 @@ func TestTreeIsReplicatedAgainAfterAForcedRecovery(t *testing.T) {
 	c.deployTree(1, tree)
 	c.waitUntilDistributed(tree, time.Minute)
 	withCopy, withoutCopy := c.listTreeCopies(tree)
-	survivors := append(withoutCopy[:2], withCopy[0])
+	survivors := []string{withoutCopy[0], withoutCopy[1], withCopy[0]}
 	recovery := &chain{Cluster: c.Cluster, t: t}
 	recovery.crashNodes(c.listOtherNodes(survivors...)...)
 	recovery.forceRecovery()
@@ -261,4 +261,26 @@ func TestTreeReachesAllUsersUnderRandomFaults(t *testing.T) {
 			c.waitUntilDistributed(tree, 2*time.Minute)
 		})
 	}
+}
+
+func TestLargeTreeWaitsForItsHolderToReturn(t *testing.T) {
+	t.Parallel()
+	c := startTreeCluster(t, simulator.Options{Seed: 10, NodeCount: 18})
+	tree := c.buildTree(drawContent(10, modelBytes))
+	c.uploadTree("n1", tree)
+	c.deployTree(1, tree)
+	c.waitUntilDistributed(tree, time.Minute)
+	c.World.RunFor(5 * time.Second)
+	holder := c.World.Host(excludeNames(c.listHolders(tree), c.listUsers()...)[0])
+	c.resetByteCounts()
+	holder.Crash()
+	c.World.RunFor(20 * time.Second)
+	holder.Start()
+	c.World.RunFor(2 * time.Minute)
+	require.Empty(t, c.sentBytes)
+
+	holder.Crash()
+	c.World.RunFor(5 * time.Second)
+	c.waitUntilDistributed(tree, 2*time.Minute)
+	require.NotEmpty(t, c.sentBytes)
 }

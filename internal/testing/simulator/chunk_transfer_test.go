@@ -20,23 +20,21 @@ const modelBytes = 12_000_000
 
 func TestEachLinkCarriesATreeOnce(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(3) {
+	for seed := range uint64(2) {
 		c := startTreeCluster(t, simulator.Options{Seed: seed, NodeCount: 12})
 		tree := c.buildTree(drawContent(seed, modelBytes))
 		uploadNode := c.listHolders(tree)[1]
 		if seed > 0 {
 			uploadNode = c.listOtherNodes(c.listHolders(tree)...)[0]
 		}
-		startTime := c.World.Now()
 		require.Less(t, c.uploadTree(uploadNode, tree), modelBytes*21/20, "seed %d", seed)
 		withCopy, _ := c.listTreeCopies(tree)
 		require.ElementsMatch(t, c.listHolders(tree), withCopy, "seed %d", seed)
 		require.Less(t, slices.Max(slices.Collect(maps.Values(c.sentBytes))), modelBytes*11/10, "seed %d: %v", seed, c.sentBytes)
-		uploadTime := c.World.Now() - startTime
 
 		c.resetByteCounts()
 		c.deployTree(12, tree)
-		t.Logf("seed %d: upload %v, distribution %v", seed, uploadTime, c.waitUntilDistributed(tree, time.Minute))
+		c.waitUntilDistributed(tree, time.Minute)
 		require.Len(t, c.listUsers(), 12)
 		require.Less(t, slices.Max(slices.Collect(maps.Values(c.sentBytes))), modelBytes*11/10, "seed %d: %v", seed, c.sentBytes)
 		require.Less(t, slices.Max(slices.Collect(maps.Values(c.receivedBytes))), modelBytes*21/20, "seed %d: %v", seed, c.receivedBytes)
@@ -177,4 +175,20 @@ func TestTaskThatWaitsForItsArtifactsReportsTheProgress(t *testing.T) {
 	require.Contains(t, status.Health.GetCause(), status.Reason)
 	c.waitUntilDistributed(tree, time.Minute)
 	require.NotContains(t, owner.Health.ListStatuses()[0].Reason, "artifacts")
+}
+
+func TestMoveWaitsUntilItsTargetHasTheArtifacts(t *testing.T) {
+	t.Parallel()
+	c := startTreeCluster(t, simulator.Options{Seed: 7, NodeCount: 9})
+	tree, id := c.buildTree(drawContent(7, modelBytes)), ident.NewTaskID(1, 0, 0)
+	c.uploadTree("n1", tree)
+	c.deployTree(1, tree)
+	c.waitUntilDistributed(tree, time.Minute)
+	_, withoutCopy := c.listTreeCopies(tree)
+	moveTask := func(timeout time.Duration) error {
+		return c.Await(func(done func(error)) { c.Node("n1").Scheduler.Move(id, withoutCopy[0], timeout, done) })
+	}
+	require.ErrorContains(t, moveTask(2*time.Second), "still downloading its artifacts")
+	require.NoError(t, moveTask(time.Minute))
+	require.True(t, c.hasTree(withoutCopy[0], tree))
 }

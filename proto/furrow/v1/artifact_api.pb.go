@@ -125,8 +125,10 @@ type PollUploadRequest struct {
 	Uses []*ArtifactUse `protobuf:"bytes,5,rep,name=uses,proto3" json:"uses,omitempty"`
 	// ArchiveAttributes.unpacked_bytes. It lets the cluster refuse at once an artifact that no node could run.
 	UnpackedBytes int64 `protobuf:"varint,6,opt,name=unpacked_bytes,json=unpackedBytes,proto3" json:"unpacked_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With the cursor 0, lets a node that would only relay a large artifact answer with holder_address instead.
+	AllowsRedirect bool `protobuf:"varint,7,opt,name=allows_redirect,json=allowsRedirect,proto3" json:"allows_redirect,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PollUploadRequest) Reset() {
@@ -201,6 +203,13 @@ func (x *PollUploadRequest) GetUnpackedBytes() int64 {
 	return 0
 }
 
+func (x *PollUploadRequest) GetAllowsRedirect() bool {
+	if x != nil {
+		return x.AllowsRedirect
+	}
+	return false
+}
+
 // ArtifactUse names a stage that will use an artifact.
 type ArtifactUse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -265,7 +274,9 @@ type PollUploadResponse struct {
 	// The nodes that are still receiving the artifact. The upload has ended if it is_stored and there are none.
 	PendingNodes []string `protobuf:"bytes,4,rep,name=pending_nodes,json=pendingNodes,proto3" json:"pending_nodes,omitempty"`
 	// The most that any of them lacks, before compression. It is absent until all know that.
-	MissingBytes  *int64 `protobuf:"varint,5,opt,name=missing_bytes,json=missingBytes,proto3,oneof" json:"missing_bytes,omitempty"`
+	MissingBytes *int64 `protobuf:"varint,5,opt,name=missing_bytes,json=missingBytes,proto3,oneof" json:"missing_bytes,omitempty"`
+	// If set, the upload has not started. Start it at this API address, or here without allows_redirect.
+	HolderAddress string `protobuf:"bytes,6,opt,name=holder_address,json=holderAddress,proto3" json:"holder_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -333,6 +344,13 @@ func (x *PollUploadResponse) GetMissingBytes() int64 {
 		return *x.MissingBytes
 	}
 	return 0
+}
+
+func (x *PollUploadResponse) GetHolderAddress() string {
+	if x != nil {
+		return x.HolderAddress
+	}
+	return ""
 }
 
 type PutChunksRequest struct {
@@ -433,23 +451,25 @@ const file_furrow_v1_artifact_api_proto_rawDesc = "" +
 	"\x15UploadArtifactRequest\x12\x18\n" +
 	"\aarchive\x18\x01 \x01(\fR\aarchive\",\n" +
 	"\x16UploadArtifactResponse\x12\x12\n" +
-	"\x04hash\x18\x01 \x01(\tR\x04hash\"\xd1\x01\n" +
+	"\x04hash\x18\x01 \x01(\tR\x04hash\"\xfa\x01\n" +
 	"\x11PollUploadRequest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\tR\x04hash\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12!\n" +
 	"\fstored_bytes\x18\x03 \x01(\x03R\vstoredBytes\x12\x1a\n" +
 	"\bpipeline\x18\x04 \x01(\tR\bpipeline\x12*\n" +
 	"\x04uses\x18\x05 \x03(\v2\x16.furrow.v1.ArtifactUseR\x04uses\x12%\n" +
-	"\x0eunpacked_bytes\x18\x06 \x01(\x03R\runpackedBytes\"7\n" +
+	"\x0eunpacked_bytes\x18\x06 \x01(\x03R\runpackedBytes\x12'\n" +
+	"\x0fallows_redirect\x18\a \x01(\bR\x0eallowsRedirect\"7\n" +
 	"\vArtifactUse\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12\x12\n" +
-	"\x04arch\x18\x02 \x01(\tR\x04arch\"\xd5\x01\n" +
+	"\x04arch\x18\x02 \x01(\tR\x04arch\"\xfc\x01\n" +
 	"\x12PollUploadResponse\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12)\n" +
 	"\x10requested_hashes\x18\x02 \x03(\fR\x0frequestedHashes\x12\x1b\n" +
 	"\tis_stored\x18\x03 \x01(\bR\bisStored\x12#\n" +
 	"\rpending_nodes\x18\x04 \x03(\tR\fpendingNodes\x12(\n" +
-	"\rmissing_bytes\x18\x05 \x01(\x03H\x00R\fmissingBytes\x88\x01\x01B\x10\n" +
+	"\rmissing_bytes\x18\x05 \x01(\x03H\x00R\fmissingBytes\x88\x01\x01\x12%\n" +
+	"\x0eholder_address\x18\x06 \x01(\tR\rholderAddressB\x10\n" +
 	"\x0e_missing_bytes\">\n" +
 	"\x10PutChunksRequest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\tR\x04hash\x12\x16\n" +

@@ -128,6 +128,16 @@ func (m *PollUploadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AllowsRedirect {
+		i--
+		if m.AllowsRedirect {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.UnpackedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnpackedBytes))
 		i--
@@ -248,6 +258,13 @@ func (m *PollUploadResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.HolderAddress) > 0 {
+		i -= len(m.HolderAddress)
+		copy(dAtA[i:], m.HolderAddress)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HolderAddress)))
+		i--
+		dAtA[i] = 0x32
 	}
 	if m.MissingBytes != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MissingBytes))
@@ -429,6 +446,9 @@ func (m *PollUploadRequest) SizeVT() (n int) {
 	if m.UnpackedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnpackedBytes))
 	}
+	if m.AllowsRedirect {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -477,6 +497,10 @@ func (m *PollUploadResponse) SizeVT() (n int) {
 	}
 	if m.MissingBytes != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.MissingBytes))
+	}
+	l = len(m.HolderAddress)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -864,6 +888,26 @@ func (m *PollUploadRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowsRedirect", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowsRedirect = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1153,6 +1197,38 @@ func (m *PollUploadResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MissingBytes = &v
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HolderAddress", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HolderAddress = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -37,7 +37,7 @@ func startConsensusCluster(t *testing.T, seed uint64) *consensusCluster {
 				config.JoinAddresses = []string{"n000"}
 			}
 			c.controls[name] = control.New(env, config)
-			New(env, c.controls[name], detector.New(env, c.controls[name]), func(_ string, _ ident.TaskID, done func(bool, bool)) { done(true, false) })
+			New(env, c.controls[name], detector.New(env, c.controls[name]), func(_ string, _ ident.TaskID, done func(bool, bool, bool)) { done(true, false, false) })
 		}).Start()
 	}
 	c.controls["n000"].Bootstrap(func(err error) { require.NoError(t, err) })

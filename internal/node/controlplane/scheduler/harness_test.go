@@ -35,10 +35,10 @@ const replicaWarmupTime = 3 * time.Second
 
 func (f *testFleet) newStandbyCheck() StandbyCheck {
 	startTimes := map[move]time.Duration{}
-	return func(node string, task ident.TaskID, done func(bool, bool)) {
+	return func(node string, task ident.TaskID, done func(bool, bool, bool)) {
 		key := move{task: task, target: node}
 		startTimes[key] = cmp.Or(startTimes[key], f.Now())
-		done(f.Now()-startTimes[key] >= f.warmupTime, false)
+		done(f.Now()-startTimes[key] >= f.warmupTime, false, false)
 	}
 }
 

@@ -18,7 +18,7 @@ func startOverloadedFleet(t *testing.T, hasLaunchFailed bool) (fleet *testFleet,
 	fleet = startFleet(t, 1, 5, 5, nil)
 	fleet.RunFor(40 * time.Second)
 	for _, scheduler := range fleet.schedulers {
-		scheduler.sweeper.rebalancer.mover.checkStandby = func(_ string, _ ident.TaskID, done func(bool, bool)) { done(false, hasLaunchFailed) }
+		scheduler.sweeper.rebalancer.mover.checkStandby = func(_ string, _ ident.TaskID, done func(bool, bool, bool)) { done(false, hasLaunchFailed, false) }
 	}
 	owner = fleet.getNode("n000").Member
 	for range overloadTaskCount {

@@ -18,8 +18,8 @@ const (
 
 var errLaunchFailed = errcode.New(errcode.Conflict, "the task's code does not start on the target")
 
-// StandbyCheck asks the named node whether it is ready to take over task.
-type StandbyCheck func(node string, task ident.TaskID, done func(isReady, hasLaunchFailed bool))
+// StandbyCheck asks the named node whether it is ready to take over task. isDownloading means that it lacks the task's artifacts.
+type StandbyCheck func(node string, task ident.TaskID, done func(isReady, hasLaunchFailed, isDownloading bool))
 
 // move is a planned migration.
 type move struct {
@@ -65,7 +65,7 @@ func (m *mover) startMove(planned move, done func(error)) {
 }
 
 func (m *mover) pollTarget(planned move, expectedEpoch uint64, done func(error)) {
-	m.checkStandby(planned.target, planned.task, func(isReady, hasLaunchFailed bool) {
+	m.checkStandby(planned.target, planned.task, func(isReady, hasLaunchFailed, isDownloading bool) {
 		task, target, err := m.validateMove(planned)
 		switch {
 		case err != nil || task.Owner == target.Member:
@@ -78,10 +78,12 @@ func (m *mover) pollTarget(planned move, expectedEpoch uint64, done func(error))
 			m.finishMove(task, target, done)
 		case hasLaunchFailed:
 			done(errLaunchFailed)
-		case m.env.Clock.Now() < planned.deadline:
+		case m.env.Clock.Now() < planned.deadline, isDownloading && planned.isOptional: // Another target would start the download anew.
 			m.env.Clock.AfterFunc(readinessPollInterval, func() { m.pollTarget(planned, expectedEpoch, done) })
 		case planned.isOptional:
 			done(errcode.New(errcode.Unavailable, "move task %s: node %q did not become ready", task.ID, planned.target))
+		case isDownloading:
+			done(errcode.New(errcode.Unavailable, "move task %s: node %q is still downloading its artifacts; repeat the move later", task.ID, planned.target))
 		case m.newPlanner().NeedsLargeCopy(task, planned.target):
 			done(errcode.New(errcode.Unavailable, "move task %s: node %q is still copying its state; repeat the move later", task.ID, planned.target))
 		default:

@@ -135,9 +135,9 @@ func TestUnreadyTaskDoesNotKeepANewNodeEmpty(t *testing.T) {
 		fleet.RunFor(time.Second)
 		var unreadyTask ident.TaskID
 		for _, scheduler := range fleet.schedulers {
-			scheduler.mover.checkStandby = func(_ string, task ident.TaskID, done func(bool, bool)) {
+			scheduler.mover.checkStandby = func(_ string, task ident.TaskID, done func(bool, bool, bool)) {
 				unreadyTask = cmp.Or(unreadyTask, task)
-				done(task != unreadyTask, false)
+				done(task != unreadyTask, false, false)
 			}
 		}
 		fleet.waitUntil(unreadyTargetPenalty+3*time.Minute, func() bool { return len(fleet.state.TasksOwnedBy(added.Name)) >= 3 })

@@ -141,19 +141,28 @@ func chooseHolders(state *controlstate.State, holderKey string, isExcluded func(
 // listSources returns all other nodes that are not down: the holders, the users from the nearest, and then the rest.
 func (s *Service) listSources(hash string) []string {
 	state, users := s.control.State(), s.listUsers(hash)
-	self, _ := state.Node(s.env.Self.Name)
-	measureDistance := func(node *controlstate.Node) time.Duration {
-		if self != nil && node.Zone == self.Zone {
-			return s.env.Network.RoundTripTime(node.Member.Name)
-		}
-		return s.env.Network.RoundTripTime(node.Member.Name) + platform.MaxIdleTime
-	}
-	slices.SortStableFunc(users, func(a, b *controlstate.Node) int { return cmp.Compare(measureDistance(a), measureDistance(b)) })
+	slices.SortStableFunc(users, func(a, b *controlstate.Node) int {
+		return cmp.Compare(s.measureDistance(a.Member.Name), s.measureDistance(b.Member.Name))
+	})
 	names := s.ListHolders(hash, "")
 	for _, node := range slices.Concat(users, rankNodes(state, s.getHolderKey(hash, ""))) {
 		names = append(names, node.Member.Name)
 	}
 	return s.removeRepeatedPeers(names)
+}
+
+// measureDistance orders nodes by their round-trip time, but those in this node's zone first.
+func (s *Service) measureDistance(name string) time.Duration {
+	if s.isInSameZone(name) {
+		return s.env.Network.RoundTripTime(name)
+	}
+	return s.env.Network.RoundTripTime(name) + platform.MaxIdleTime
+}
+
+func (s *Service) isInSameZone(name string) bool {
+	self, isMember := s.control.State().Node(s.env.Self.Name)
+	node, found := s.control.State().Node(name)
+	return isMember && found && node.Zone == self.Zone
 }
 
 // removeRepeatedPeers keeps the first occurrence of each name other than that of this node.

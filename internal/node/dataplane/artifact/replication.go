@@ -27,6 +27,10 @@ const (
 	maxFailureCount = 3
 	// maxPredecessorCount recipients are named in an offer, in case some are silent.
 	maxPredecessorCount = 2
+	// A tree that takes the link longer than maxEagerRepairTime waits repairDelay for a failed holder to return, if enough
+	// other nodes have it. Most return sooner.
+	maxEagerRepairTime = 3 * time.Second
+	repairDelay        = time.Minute
 )
 
 // replication offers an artifact to its holders, which may include this node, until all have stored it. It replaces a
@@ -40,6 +44,8 @@ type replication struct {
 	holders   []ident.Member
 	// peers is keyed by incarnation, because a restarted node may have lost its copy.
 	peers map[ident.Member]peerState
+	// repairTime is repairDelay after the failure of a holder, or 0 if all holders have confirmed since.
+	repairTime time.Duration
 
 	// The other fields are for the replication of a tree that one request has started, which needs no local copy.
 	isRequested  bool
@@ -129,7 +135,13 @@ func (r *replication) sendOffers() {
 		delete(s.replications, r.hash)
 		return
 	}
-	r.holders = r.chooseHolders()
+	if r.repairTime == 0 && slices.ContainsFunc(r.holders, func(holder ident.Member) bool { return s.control.State().IsDown(holder.Name) }) {
+		r.repairTime = s.env.Clock.Now() + repairDelay
+	}
+	if r.holders = r.chooseHolders(); r.isRepairDeferred() {
+		r.alarm.FireWithin(r.repairTime - s.env.Clock.Now())
+		return
+	}
 	recipients := r.listRecipients()
 	// A former holder may delete its copy.
 	maps.DeleteFunc(r.peers, func(member ident.Member, peer peerState) bool {
@@ -141,11 +153,31 @@ func (r *replication) sendOffers() {
 		r.scheduleOffers()
 	}
 	if !slices.ContainsFunc(r.holders, r.isUnconfirmed) {
+		r.repairTime = 0
 		r.notifyWaiters()
 	} else if len(r.holders) == holderCount && r.hasSilentPeer() && !s.control.IsConnected() {
 		// Trying each unreachable member in turn would take minutes.
 		r.finishWaiters(errcode.New(errcode.NoQuorum, "artifact %s is not stored: node %q reaches neither its holders nor a quorum", r.hash, s.env.Self.Name))
 	}
+}
+
+// isRepairDeferred counts the users of a tree as copies, because they download it anyway.
+func (r *replication) isRepairDeferred() bool {
+	s := r.service
+	if s.env.Clock.Now() >= r.repairTime || r.isRequested || len(r.waiters) > 0 || !chunktree.IsID(r.hash) ||
+		s.env.Network.MeasureUplink().ComputeSendTime(r.sizeBytes) <= maxEagerRepairTime {
+		return false
+	}
+	copies := map[ident.Member]bool{}
+	for _, user := range s.listUsers(r.hash) {
+		copies[user.Member] = true
+	}
+	for _, holder := range r.holders {
+		if !r.isUnconfirmed(holder) {
+			copies[holder] = true
+		}
+	}
+	return len(copies) >= holderCount
 }
 
 func (r *replication) sendOffer(recipient ident.Member, predecessors []ident.Member) {

@@ -2,21 +2,16 @@ package artifact
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
-
-	"github.com/dustin/go-humanize"
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/chunktree"
 	"furrow.example/furrow/internal/model/ident"
-	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/artifact/artifactpb"
 	"furrow.example/furrow/internal/node/dataplane/chunkstore"
 	"furrow.example/furrow/internal/platform"
-	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
 // maxQueriedOfferers leaves most of a search's first batch to the holders and the predecessors.
@@ -210,7 +205,7 @@ func (s *Service) handleTreeOffer(from string, root chunktree.Hash, offer *artif
 
 // listTreePeers implements chunkstore.Config.ListPeers. The chain is that of the last offer, or else that of the tree's users.
 func (s *Service) listTreePeers(root chunktree.Hash) (peers []chunkstore.Peer) {
-	hash, state := root.FormatID(), s.control.State()
+	hash := root.FormatID()
 	running := s.treeDownloads[hash]
 	predecessors := running.offer.GetPredecessors()
 	if running.offer == nil {
@@ -221,12 +216,8 @@ func (s *Service) listTreePeers(root chunktree.Hash) (peers []chunkstore.Peer) {
 		}
 	}
 	offerers := running.offerers[max(0, len(running.offerers)-maxQueriedOfferers):]
-	self, _ := state.Node(s.env.Self.Name)
 	for _, name := range s.removeRepeatedPeers(slices.Concat(predecessors, offerers, running.offer.GetHolders(), s.listSources(hash))) {
-		node, found := state.Node(name)
-		peers = append(peers, chunkstore.Peer{
-			Name: name, IsPredecessor: slices.Contains(predecessors, name), IsInSameZone: found && self != nil && node.Zone == self.Zone,
-		})
+		peers = append(peers, chunkstore.Peer{Name: name, IsPredecessor: slices.Contains(predecessors, name), IsInSameZone: s.isInSameZone(name)})
 	}
 	return peers
 }
@@ -236,26 +227,3 @@ func (s *Service) ReadTreeChunk(hash chunktree.Hash) []byte { return s.chunks.Re
 
 // DiscardTreeChunk reports that a chunk is missing or does not match its hash. Fetch then waits for its repair.
 func (s *Service) DiscardTreeChunk(root, hash chunktree.Hash) { s.chunks.DiscardChunk(root, hash) }
-
-// DescribeDownloads returns the progress of the artifacts of stage that this node is downloading, or "" if there are none.
-func (s *Service) DescribeDownloads(stage *furrowv1.StageSpec) string {
-	var sizeBytes, missingBytes int64
-	isDownloading, isKnown := false, true
-	for _, entry := range spec.SelectArtifacts(stage, getArchitecture(s.control.State(), s.env.Self.Name)) {
-		if running := s.treeDownloads[entry.GetHash()]; running != nil {
-			treeBytes, treeMissingBytes, isTreeKnown := s.chunks.MeasureDownload(running.root)
-			sizeBytes, missingBytes, isDownloading, isKnown = sizeBytes+treeBytes, missingBytes+treeMissingBytes, true, isKnown && isTreeKnown
-		} else if running := s.downloads[entry.GetHash()]; running != nil {
-			sizeBytes, missingBytes = sizeBytes+running.sizeBytes, missingBytes+max(0, running.sizeBytes-int64(running.hashedCount)*chunkBytes)
-			isDownloading, isKnown = true, isKnown && running.sizeBytes > 0
-		}
-	}
-	switch {
-	case !isDownloading:
-		return ""
-	case !isKnown:
-		return "the task waits for its artifacts, whose download is starting"
-	}
-	return fmt.Sprintf("the task waits for its artifacts: %s of %s have arrived (%d%%)", humanize.IBytes(uint64(sizeBytes-missingBytes)),
-		humanize.IBytes(uint64(sizeBytes)), 100*(sizeBytes-missingBytes)/max(1, sizeBytes))
-}

@@ -1,6 +1,7 @@
 package artifact
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	// An upload waits for nodes other than its holders only as long as the whole tree takes at minPrefetchBytesPerSecond,
 	// plus uploadTimeout.
 	minPrefetchBytesPerSecond = 128 << 10
+	// From minRedirectBytes, relaying an upload costs more than the client's handshake with another node.
+	minRedirectBytes = 4 << 20
 )
 
 // Size is the space that an artifact takes on a node.
@@ -95,6 +98,10 @@ type poll struct {
 func (s *Service) PollUpload(request *furrowv1.PollUploadRequest, done func(*furrowv1.PollUploadResponse, error)) {
 	u, cursor := s.uploads[request.GetHash()], request.GetCursor()
 	if u == nil {
+		if address := s.findRedirect(request); address != "" {
+			done(&furrowv1.PollUploadResponse{HolderAddress: address}, nil)
+			return
+		}
 		u, cursor = s.openUpload(request), 0
 	}
 	if cursor == 0 {
@@ -107,6 +114,19 @@ func (s *Service) PollUpload(request *furrowv1.PollUploadRequest, done func(*fur
 	} else {
 		u.alarm.FireWithin(s.scaleInterval(pollTimeout))
 	}
+}
+
+// findRedirect returns the API address of the nearest holder, if the client should rather upload there. That saves one transfer.
+func (s *Service) findRedirect(request *furrowv1.PollUploadRequest) (address string) {
+	if !request.GetAllowsRedirect() || request.GetCursor() != 0 || request.GetStoredBytes() < minRedirectBytes {
+		return ""
+	}
+	holders := s.ListHolders(request.GetHash(), request.GetPipeline())
+	if len(holders) == 0 || slices.Contains(holders, s.env.Self.Name) || slices.Contains(s.listPrefetchers(request), s.env.Self) {
+		return ""
+	}
+	nearest, _ := s.control.State().Node(slices.MinFunc(holders, func(a, b string) int { return cmp.Compare(s.measureDistance(a), s.measureDistance(b)) }))
+	return nearest.APIAddress
 }
 
 // SupplyChunk passes on a chunk that PollUpload has requested. The caller has verified that encoded has this hash.

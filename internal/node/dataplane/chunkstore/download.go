@@ -35,6 +35,8 @@ type download struct {
 	// counting is nil during the second pass. requesting is nil unless that pass is for the stream.
 	counting, requesting *walk
 	countedBytes         int64
+	// damageCount is that of the store at the start of the count.
+	damageCount uint64
 	// queue precedes the chunks that requesting has yet to visit.
 	queue   []chunktree.Reference
 	pending []pendingRequest
@@ -92,6 +94,7 @@ func (s *Store) MeasureDownload(root chunktree.Hash) (sizeBytes, missingBytes in
 
 func (d *download) startCount() {
 	d.counting, d.requesting, d.countedBytes, d.queue = &walk{store: d.store, root: d.tree.root}, nil, 0, nil
+	d.damageCount = d.store.damageCount
 	d.alarm.FireWithin(0)
 }
 
@@ -119,6 +122,9 @@ func (d *download) countNextPages() {
 	}
 	if !d.counting.hasEnded {
 		d.alarm.FireWithin(0)
+		return
+	} else if d.damageCount != d.store.damageCount { // A chunk that has been counted may be gone.
+		d.startCount()
 		return
 	}
 	root := d.counting.parsed
@@ -257,13 +263,14 @@ func (d *download) storeChunk(hash chunktree.Hash, encoded []byte) {
 	if index < 0 || !d.checkCapacity(max(d.estimateMissingBytes(), int64(len(encoded)))) {
 		return
 	}
+	sizeBytes := d.pending[index].SizeBytes
 	if d.requesting != nil {
-		d.missingBytes = max(0, d.missingBytes-d.pending[index].SizeBytes)
+		d.missingBytes = max(0, d.missingBytes-sizeBytes)
 	}
-	d.measureRate(d.pending[index].SizeBytes)
+	d.measureRate(sizeBytes)
 	d.pending = slices.Delete(d.pending, index, index+1)
 	d.store.writeChunk(hash, encoded)
-	d.search.recordProgress()
+	d.search.recordProgress(sizeBytes)
 	d.alarm.FireWithin(0)
 }
 

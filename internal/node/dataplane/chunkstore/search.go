@@ -1,7 +1,6 @@
 package chunkstore
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -28,9 +27,6 @@ const (
 	// The time between two comparisons of a working source with the others doubles from minReviewInterval.
 	minReviewInterval = 5 * time.Second
 	maxReviewInterval = time.Minute
-	// A peer is far if its round trip exceeds farFactor times that of the nearest by farMargin.
-	farFactor = 3
-	farMargin = 20 * time.Millisecond
 )
 
 // search chooses the source of a download. It queries peers in growing batches when there is none, when the source has
@@ -48,6 +44,9 @@ type search struct {
 
 	stallAlarm, reviewAlarm *platform.Alarm
 	stallCount, reviewCount int
+	// reviewedBytes have arrived since reviewStartTime. meanBytesPerSecond is the rate before that.
+	reviewedBytes, meanBytesPerSecond int64
+	reviewStartTime                   time.Duration
 
 	// round is nil unless a query is running.
 	round      *queryRound
@@ -64,20 +63,6 @@ type queryRound struct {
 	isReview bool
 	// rankByName is the order of Config.ListPeers.
 	rankByName map[string]int
-}
-
-type candidate struct {
-	Peer
-	*chunkstorepb.Answer
-}
-
-// canSupplyAll reports whether the candidate has all chunks, or will get them without the help of this node.
-func (c candidate) canSupplyAll() bool {
-	return c.GetAvailability() >= chunkstorepb.Availability_AVAILABILITY_FEED || c.IsPredecessor && c.isDownloading()
-}
-
-func (c candidate) isDownloading() bool {
-	return c.GetAvailability() == chunkstorepb.Availability_AVAILABILITY_DOWNLOADING
 }
 
 func newSearch(d *download) *search {
@@ -123,8 +108,8 @@ func (s *search) expectProgress() {
 	}
 }
 
-func (s *search) recordProgress() {
-	s.stallCount, s.hasProgressed = 0, true
+func (s *search) recordProgress(byteCount int64) {
+	s.stallCount, s.hasProgressed, s.reviewedBytes = 0, true, s.reviewedBytes+byteCount
 	s.stallAlarm.Stop()
 	if s.source == "" {
 		return
@@ -142,15 +127,18 @@ func (s *search) handleStall() {
 func (s *search) scheduleReview() {
 	// The jitter keeps all nodes behind a slow one from choosing the same other source.
 	interval := s.scaleInterval(backoff.ComputeDelay(minReviewInterval, maxReviewInterval, s.reviewCount))
+	s.reviewedBytes, s.reviewStartTime = 0, s.env.Clock.Now()
 	s.reviewAlarm.Reset(interval/2 + time.Duration(s.env.Random.Int64N(int64(interval))))
 }
 
 func (s *search) reviewSource() {
 	s.reviewCount++
+	s.meanBytesPerSecond = int64(float64(s.reviewedBytes) / (s.env.Clock.Now() - s.reviewStartTime).Seconds())
 	s.scheduleReview()
 	if s.source != "" && s.round == nil {
 		s.sendRequests(s.pending, func(request pendingRequest) bool { return request.source != s.source })
-		if s.isLarge() && s.env.Budget.AdmitOptional(platform.WorkRelaySearch) {
+		isEnding := s.missingBytes < s.meanBytesPerSecond*int64(minReviewInterval/time.Second)
+		if s.isLarge() && !isEnding && s.env.Budget.AdmitOptional(platform.WorkRelaySearch) {
 			s.startRound(true)
 		}
 	}
@@ -198,9 +186,7 @@ func (s *search) handleAnswer(from string, answer *chunkstorepb.Answer) {
 	}
 	if index := slices.IndexFunc(r.unanswered, func(peer Peer) bool { return peer.Name == from }); index >= 0 {
 		r.candidates, r.unanswered = append(r.candidates, candidate{r.unanswered[index], answer}), slices.Delete(r.unanswered, index, index+1)
-		if s.tree.storedBytes == 0 {
-			s.tree.storedBytes = answer.GetStoredBytes()
-		}
+		s.tree.storedBytes = max(s.tree.storedBytes, answer.GetStoredBytes())
 		if (r.isOverdue || len(r.unanswered) == 0) && !s.chooseSource() && len(r.unanswered) == 0 {
 			s.continueRound()
 		}
@@ -242,84 +228,4 @@ func (s *search) continueRound() {
 	default:
 		s.finish(errcode.New(errcode.DataUnavailable, "no reachable node has all chunks of %s", s.tree.root.FormatID()))
 	}
-}
-
-// chooseSource ends the round and returns true, unless that has to go on.
-func (s *search) chooseSource() bool {
-	r := s.round
-	usable := slices.DeleteFunc(slices.Clone(r.candidates), func(c candidate) bool {
-		// Nodes whose views differ can wait for each other.
-		return !c.canSupplyAll() || c.Name == s.source && c.isDownloading() && s.stallCount > maxStallCount
-	})
-	s.sortCandidates(usable)
-	switch index := slices.IndexFunc(usable, func(c candidate) bool { return c.Name == s.source }); {
-	case index >= 0 && !s.isMuchBetter(usable[0], usable[index]):
-		current := usable[index]
-		isBusy := current.GetIsSending() || s.env.Network.MeasureUplink().IsBehind()
-		s.useSource(current, !r.isReview && (!isBusy || s.stallCount%maxStallCount == 0))
-	case index < 0 && r.isReview: // The source still sends chunks.
-		s.replaceSource(s.source)
-		s.expectProgress()
-	case len(usable) > 0:
-		s.useSource(usable[0], !r.isReview)
-	default:
-		return false
-	}
-	return true
-}
-
-// isMuchBetter reports whether the download should leave its current source for other.
-func (s *search) isMuchBetter(other, current candidate) bool {
-	return other.Name != current.Name && other.GetReceiverCount() == 0 &&
-		(current.GetReceiverCount() > 0 || s.bytesPerSecond > 0 && other.GetBytesPerSecond() > 2*s.bytesPerSecond)
-}
-
-// sortCandidates puts first an idle source, and then a near one. Among those, a large download follows its predecessor: all
-// nodes that start at once would find the same complete source idle. A small one uses that, and the client comes last.
-func (s *search) sortCandidates(candidates []candidate) {
-	nearestTime := platform.MaxIdleTime
-	for _, c := range candidates {
-		if c.Name != s.env.Self.Name {
-			nearestTime = min(nearestTime, s.env.Network.RoundTripTime(c.Name))
-		}
-	}
-	computeCosts := func(c candidate) []int {
-		roundTripTime, receiverCount := s.env.Network.RoundTripTime(c.Name), int(c.GetReceiverCount())
-		isFar, isFeed := roundTripTime > farFactor*nearestTime+farMargin, c.GetAvailability() == chunkstorepb.Availability_AVAILABILITY_FEED
-		if !s.isLarge() {
-			return []int{countTrue(isFeed) + 2*countTrue(c.isDownloading()), countTrue(isFar), countTrue(!c.IsInSameZone), receiverCount, int(roundTripTime.Milliseconds())}
-		}
-		order := int(roundTripTime.Milliseconds())
-		if c.isDownloading() {
-			order = s.round.rankByName[c.Name]
-		}
-		isSlow := s.round.isReview && c.GetBytesPerSecond() <= 2*s.bytesPerSecond
-		return []int{countTrue(isFeed), receiverCount, countTrue(isSlow), countTrue(isFar), countTrue(!c.IsInSameZone), countTrue(!c.isDownloading()), order}
-	}
-	slices.SortStableFunc(candidates, func(a, b candidate) int {
-		return cmp.Or(slices.Compare(computeCosts(a), computeCosts(b)), s.round.rankByName[a.Name]-s.round.rankByName[b.Name])
-	})
-}
-
-func countTrue(value bool) int {
-	if value {
-		return 1
-	}
-	return 0
-}
-
-// useSource sends the pending requests to chosen if isRepeated.
-func (s *search) useSource(chosen candidate, isRepeated bool) {
-	if chosen.Name != s.source {
-		s.stallCount = 0
-		s.env.Logger.Debug("chunk source chosen", "tree", s.tree.root.FormatID(), "source", chosen.Name, "availability", chosen.GetAvailability())
-	}
-	s.replaceSource(chosen.Name)
-	s.mayWait = chosen.canSupplyAll()
-	s.sendRequests(s.pending, func(pendingRequest) bool { return isRepeated })
-	s.expectProgress()
-	if !s.reviewAlarm.IsPending() {
-		s.scheduleReview()
-	}
-	s.alarm.FireWithin(0)
 }

@@ -37,6 +37,7 @@ type receiver struct {
 	demandCount    int
 	// isRefused makes a refusal follow the chunks that are ready, so that the next source is not asked for those too.
 	isRefused    bool
+	pacer        pacer
 	activityTime time.Duration
 }
 
@@ -174,7 +175,9 @@ func (s *sender) sendChunks() {
 		}
 	}
 	for index, r := range slices.Clone(s.receivers) {
-		switch {
+		switch delay := r.pacer.nextSendTime - s.env.Clock.Now(); {
+		case len(r.ready) > 0 && delay > 0:
+			s.alarm.FireWithin(delay)
 		case len(r.ready) > 0 && heldBytes[index] < maxReceiverBytes && totalBytes < maxSenderBytes:
 			totalBytes += s.sendNextChunk(r)
 			s.alarm.FireWithin(0)
@@ -207,5 +210,6 @@ func (s *sender) sendNextChunk(r *receiver) (byteCount int) {
 		return 0
 	}
 	s.store.sendMessage(r.name, r.root, platform.ClassBulk, &chunkstorepb.Envelope{Body: &chunkstorepb.Envelope_Chunk{Chunk: encoded}})
+	r.pacer.recordChunk(s.env.Clock.Now(), s.env.Network.RoundTripTime(r.name), len(encoded))
 	return len(encoded)
 }

@@ -2,7 +2,7 @@
 // about their content: its user decides which trees to retain, and names the nodes that may have them.
 //
 // A download asks one source at a time for the missing chunks, in the order of the stream (download.go). It prefers a near
-// source that serves nobody else (search.go). A node passes chunks on while it is still receiving them (sender.go), so nodes
+// source that serves nobody else (search.go, choice.go). A node passes chunks on while it is still receiving them (sender.go, pacer.go), so nodes
 // that need a tree at the same time form a chain, in which each link carries it once. A client that uploads a tree is the
 // head of such a chain (feed.go). Chunks that no retained tree lists are deleted (audit.go).
 //
@@ -60,7 +60,9 @@ type Store struct {
 
 	sender *sender
 	// requestCount numbers the requests to feeds.
-	requestCount  uint64
+	requestCount uint64
+	// damageCount counts the discarded chunks.
+	damageCount   uint64
 	unsyncedBytes int
 	isSyncing     bool
 }
@@ -105,9 +107,7 @@ func (s *Store) retainTree(root chunktree.Hash, storedBytes int64) *tree {
 		retained = &tree{root: root}
 		s.trees = append(s.trees, retained)
 	}
-	if retained.storedBytes == 0 {
-		retained.storedBytes = storedBytes
-	}
+	retained.storedBytes = max(retained.storedBytes, storedBytes)
 	return retained
 }
 
@@ -204,6 +204,7 @@ func (s *Store) readContent(hash chunktree.Hash) []byte {
 func (s *Store) discardRecord(index uint64) {
 	s.env.Logger.Warn("stored chunk is damaged", "index", index)
 	s.deleteRecord(index)
+	s.damageCount++
 	s.scheduleAudit(0) // It finds the trees that list the chunk.
 }
 

@@ -49,6 +49,8 @@ type Service struct {
 	ListSpools func() []*furrowv1.Spool
 	// HasNeededArtifact, if not nil, is artifact.Service.HasNeededCopy.
 	HasNeededArtifact func() bool
+	// IsDownloading, if not nil, is artifact.Service.IsDownloading.
+	IsDownloading func(task ident.TaskID) bool
 	// IsUp, if not nil, reports whether the named node is up in this node's view.
 	IsUp func(name string) bool
 
@@ -87,10 +89,11 @@ func (s *Service) CollectReports(nodes []string, request *querypb.Request, done 
 	s.env.Clock.AfterFunc(0, func() { s.advanceCollection(c) })
 }
 
-// CheckStandby reports whether the named node has answered that it is ready to take over task, or that it cannot start its code.
-func (s *Service) CheckStandby(node string, task ident.TaskID, done func(isReady, hasLaunchFailed bool)) {
+// CheckStandby reports whether the named node has answered that it is ready to take over task, that it cannot start its code,
+// or that it is downloading its artifacts.
+func (s *Service) CheckStandby(node string, task ident.TaskID, done func(isReady, hasLaunchFailed, isDownloading bool)) {
 	s.CollectReports([]string{node}, &querypb.Request{StandbyTask: new(uint64(task))}, func(reports map[string]*querypb.Report) {
-		done(reports[node].GetIsStandbyReady(), reports[node].GetHasStandbyLaunchFailed())
+		done(reports[node].GetIsStandbyReady(), reports[node].GetHasStandbyLaunchFailed(), reports[node].GetIsStandbyDownloading())
 	})
 }
 

@@ -59,7 +59,8 @@ func (s *Service) sendReport(to string, requestID uint64, request *querypb.Reque
 		}
 	}
 	if task := ident.TaskID(request.GetStandbyTask()); request.StandbyTask != nil {
-		report.IsStandbyReady, report.HasStandbyLaunchFailed = s.runner.IsStandbyReady(task), s.runner.HasStandbyLaunchFailed(task)
+		report.IsStandbyDownloading = s.IsDownloading != nil && s.IsDownloading(task)
+		report.IsStandbyReady, report.HasStandbyLaunchFailed = s.runner.IsStandbyReady(task) && !report.IsStandbyDownloading, s.runner.HasStandbyLaunchFailed(task)
 	}
 	s.answerSourceFence(request, report)
 	envelope := &querypb.Envelope{RequestId: requestID, Body: &querypb.Envelope_Report{Report: report}}

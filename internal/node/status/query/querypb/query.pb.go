@@ -395,6 +395,8 @@ type Report struct {
 	// Absent while the code is starting.
 	StartOutcome           *StartOutcome `protobuf:"bytes,70,opt,name=start_outcome,json=startOutcome,proto3" json:"start_outcome,omitempty"`
 	HasStandbyLaunchFailed bool          `protobuf:"varint,7,opt,name=has_standby_launch_failed,json=hasStandbyLaunchFailed,proto3" json:"has_standby_launch_failed,omitempty"`
+	// With Request.standby_task: the node is downloading artifacts of the task.
+	IsStandbyDownloading bool `protobuf:"varint,200,opt,name=is_standby_downloading,json=isStandbyDownloading,proto3" json:"is_standby_downloading,omitempty"`
 	// With Request.replica_nodes: the node has an artifact in use that three other nodes have not confirmed.
 	HasNeededArtifact bool `protobuf:"varint,61,opt,name=has_needed_artifact,json=hasNeededArtifact,proto3" json:"has_needed_artifact,omitempty"`
 	// Those of Request.replica_nodes that are still up in the node's view, and that its logs may therefore choose.
@@ -489,6 +491,13 @@ func (x *Report) GetStartOutcome() *StartOutcome {
 func (x *Report) GetHasStandbyLaunchFailed() bool {
 	if x != nil {
 		return x.HasStandbyLaunchFailed
+	}
+	return false
+}
+
+func (x *Report) GetIsStandbyDownloading() bool {
+	if x != nil {
+		return x.IsStandbyDownloading
 	}
 	return false
 }
@@ -834,7 +843,7 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x19\n" +
 	"\bis_keyed\x18\x02 \x01(\bR\aisKeyed\x12\x1f\n" +
 	"\vis_stateful\x18\x03 \x01(\bR\n" +
-	"isStateful\"\xf5\x04\n" +
+	"isStateful\"\xac\x05\n" +
 	"\x06Report\x12&\n" +
 	"\x0fdisk_used_bytes\x18\x01 \x01(\x03R\rdiskUsedBytes\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x02 \x01(\x03R\x11diskCapacityBytes\x121\n" +
@@ -843,7 +852,8 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\x04logs\x18\x05 \x01(\v2\x13.furrow.v1.TaskLogsR\x04logs\x12(\n" +
 	"\x10is_standby_ready\x18\x06 \x01(\bR\x0eisStandbyReady\x12B\n" +
 	"\rstart_outcome\x18F \x01(\v2\x1d.furrow.query.v1.StartOutcomeR\fstartOutcome\x129\n" +
-	"\x19has_standby_launch_failed\x18\a \x01(\bR\x16hasStandbyLaunchFailed\x12.\n" +
+	"\x19has_standby_launch_failed\x18\a \x01(\bR\x16hasStandbyLaunchFailed\x125\n" +
+	"\x16is_standby_downloading\x18\xc8\x01 \x01(\bR\x14isStandbyDownloading\x12.\n" +
 	"\x13has_needed_artifact\x18= \x01(\bR\x11hasNeededArtifact\x12'\n" +
 	"\x0fundrained_nodes\x18> \x03(\tR\x0eundrainedNodes\x12&\n" +
 	"\x0fhealthy_lags_ms\x182 \x03(\x04R\rhealthyLagsMs\x12(\n" +
