@@ -94,7 +94,17 @@ Correctness now precedes the rate of large states. The three gaps above are clos
 | A batch above 2 MiB | A batch ends at 1 MiB of results ([OTHER-30](other-30-slow-messages-in-large-batch.md)), and is always one record. | None measured: `TestUnexpectedlyLargeBatchDeliversItsOutputsStepByStep` passes unchanged. |
 | A failed step | The completed steps are withheld. The next instance replays them; if it repeats their effects, they commit with its checksum. Otherwise they run as new steps. The failed attempt is kept in memory, and logged after them. | One more restart. Only a task with `record` or varying payloads repeats first runs. |
 
-That answers both objections to the failed attempt above: a deterministic task runs each good message once, and the bad one `max_attempts` times (`TestFailedStepRepeatsNoFirstRunOfADeterministicTask`).
+Measured on three real nodes on two cores, one run each, as results in the first 20 s of a Python task. A message takes 6 ms.
+
+| State and input | `bbb3013` | Now |
+| --- | --- | --- |
+| 10,000 dataclasses, messages | 2,528 | 2,513 |
+| A million strings, messages | 2,045 | 1,706 |
+| 10,000 dataclasses, a timer that sets itself without a delay | 20,715 | 462 |
+
+The last row is the real price. Left to try: let such a series share a checksum, by keeping its steps unlogged across calls. The selector would then need the timers of unlogged steps.
+
+The third fix answers both objections to the failed attempt above: a deterministic task runs each good message once, and the bad one `max_attempts` times (`TestFailedStepRepeatsNoFirstRunOfADeterministicTask`).
 A task that declares checksums but returns none commits each further step with a snapshot.
 
 **Rejected.** Logging the outputs of the replay instead of the first run: a task may skip its payloads when `is_replay` is set. A snapshot for every step of a task that declares no

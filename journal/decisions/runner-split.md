@@ -34,6 +34,20 @@ One deliberate change was applied to the old code first: every step logs the ela
 
 A review of the assertions found one way for a task to reach one: a timer whose name starts with a prefix of the runtime could cancel another timer of its batch unnoticed. Such names are now refused.
 
+## Speed
+
+`BenchmarkTaskRate` with one key, 300,000 messages, three nodes and the client on two cores of a busy machine. Releases alternate; the figures are thousands of messages a second, as median and range.
+
+| Handler | `bbb3013`, 5 runs | `e5d12d9d`, 5 runs | Ratio | Ratio directly after the split, 4 runs each |
+| --- | --- | --- | --- | --- |
+| In process | 96.2 (90.9 to 109.0) | 106.1 (101.7 to 116.0) | 1.10 | 0.94 and 0.96 |
+| Go subprocess | 59.2 (55.3 to 61.6) | 58.1 (52.8 to 69.2) | 0.98 | 0.97 and 0.94 |
+| Python | 25.6 (25.3 to 27.5) | 26.3 (24.3 to 29.7) | 1.03 | 0.99 and 0.93 |
+| Python, keyed | 21.2 (19.8 to 22.2) | 22.6 (19.4 to 26.3) | 1.07 | 1.02 and 0.96 |
+
+The last column has two series, and includes the limit of batches. A profile then showed 12% of an owner's time in the `Sprintf` of a published message's id, which is now appended by hand;
+the Python SDK had also measured each result twice. Both columns include unrelated changes of the same days.
+
 ## Adding a kind of stage
 
 | Feature | Where |
