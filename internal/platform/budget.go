@@ -69,8 +69,8 @@ func (b *Budget) IsBehind() bool {
 }
 
 // AwaitsRoutes reports whether several peers have recently fallen silent together, or had at a call within the last failure
-// timeout. The likely cause is a failed link of the mesh or a fade of this node. Both end before any remedy would, so such a
-// silence justifies none without a verdict, until RouteRepairTimeout.
+// timeout. The likely cause is a failed link of the mesh or a fade of this node. Both end before a relay would help, so such a
+// silence starts no optional work until RouteRepairTimeout.
 func (b *Budget) AwaitsRoutes() bool {
 	now, timeout := b.clock.Now(), b.network.TimeScale().FailureTimeout()
 	if b.network.CountSilentPeers(timeout/2, RouteRepairTimeout) >= minUnroutedPeerCount {

@@ -35,8 +35,7 @@ func (l *Log) watchProgress(f *follower) {
 	}
 	switch {
 	case !l.hasPassed(silenceStartTime+timeout) ||
-		f.stall.attemptCount == 0 && !l.isSilent(f, timeout) && !l.hasPassed(silenceStartTime+timeout+l.computeStallAllowance()),
-		f.stall.attemptCount == 0 && l.awaitsRoutes() && !l.hasPassed(silenceStartTime+platform.RouteRepairTimeout):
+		f.stall.attemptCount == 0 && !l.isSilent(f, timeout) && !l.hasPassed(silenceStartTime+timeout+l.computeStallAllowance()):
 		f.stall = retry{}
 	case f.stall.attemptCount == 0:
 		l.recordAttempt(&f.stall, computeReplyTimeout(l.env, ""))
@@ -44,11 +43,6 @@ func (l *Log) watchProgress(f *follower) {
 	case l.startAttempt(&f.stall):
 		l.prepareReplacement(f)
 	}
-}
-
-// awaitsRoutes leaves a silent follower to the voters' verdict while many peers are silent. Without a quorum none would come.
-func (l *Log) awaitsRoutes() bool {
-	return l.service.control.IsConnected() && l.env.Budget.AwaitsRoutes()
 }
 
 // isSilent reports whether not even the network of f has acknowledged anything for the failure timeout.
