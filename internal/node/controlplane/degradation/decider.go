@@ -32,16 +32,17 @@ type vote struct {
 
 // decider proposes the changes of status that this node receives as a voter.
 type decider struct {
-	env     platform.Env
-	control Control
-	state   *controlstate.State
-	votes   []vote
+	env      platform.Env
+	control  Control
+	detector Detector
+	state    *controlstate.State
+	votes    []vote
 	// isProposing holds the nodes for which this voter has a proposal in flight.
 	isProposing map[string]bool
 }
 
-func newDecider(env platform.Env, control Control) *decider {
-	return &decider{env: env, control: control, state: control.State(), isProposing: map[string]bool{}}
+func newDecider(env platform.Env, control Control, detector Detector) *decider {
+	return &decider{env: env, control: control, detector: detector, state: control.State(), isProposing: map[string]bool{}}
 }
 
 // countVote returns the record that received concerns, if enough peers have voted to change it.
@@ -61,20 +62,32 @@ func (d *decider) countVote(peer string, received *degradationpb.Vote) (node *co
 	return node, voteCount >= received.GetReport().GetRequiredVoteCount()
 }
 
-// scheduleChange reverses the status in the record node, unless an earlier decider does. A slow disk is no sign of
-// an overload that the moves would add to, so its remedy does not wait while this voter is behind.
+// scheduleChange reverses the status in the record node, unless an earlier decider does.
 func (d *decider) scheduleChange(node *controlstate.Node, hasDiskLag bool) {
-	admit := d.env.Budget.AdmitOptional
+	name := node.Member.Name
+	deciders := detector.ListDeciders(d.state, name)
+	rank := slices.Index(deciders, d.env.Self.Name)
+	if rank < 0 {
+		return
+	}
+	d.env.Clock.AfterFunc(platform.ComputeTimeout(d.env.Network, "", rank*backoffRoundTrips, time.Duration(rank)*sampleInterval), func() {
+		switch current, _ := d.state.Node(name); {
+		case current != node || d.isProposing[name]:
+		case d.admitChange(hasDiskLag):
+			d.proposeStatus(node, node.Status != controlstate.NodeDegraded, false)
+		case rank == len(deciders)-1 || d.detector.IsDrainingRouteFailure(): // No later decider will act.
+			d.env.Network.Send(name, platform.ServiceDegradation, platform.ClassHeartbeat,
+				&degradationpb.Envelope{Message: &degradationpb.Envelope_Deferral{Deferral: &degradationpb.Deferral{}}})
+		}
+	})
+}
+
+// admitChange defers the moves that would add to an overload of the fleet. A slow disk is no sign of one.
+func (d *decider) admitChange(hasDiskLag bool) bool {
 	if hasDiskLag {
-		admit = d.env.Budget.AdmitRepair
+		return d.env.Budget.AdmitRepair(platform.WorkDegradation)
 	}
-	if rank := slices.Index(detector.ListDeciders(d.state, node.Member.Name), d.env.Self.Name); rank >= 0 {
-		d.env.Clock.AfterFunc(platform.ComputeTimeout(d.env.Network, "", rank*backoffRoundTrips, time.Duration(rank)*sampleInterval), func() {
-			if current, _ := d.state.Node(node.Member.Name); current == node && !d.isProposing[node.Member.Name] && admit(platform.WorkDegradation) {
-				d.proposeStatus(node, node.Status != controlstate.NodeDegraded, false)
-			}
-		})
-	}
+	return !d.detector.IsDrainingRouteFailure() && d.env.Budget.AdmitOptional(platform.WorkDegradation)
 }
 
 func (d *decider) proposeStatus(node *controlstate.Node, isDegraded, isStopping bool) {

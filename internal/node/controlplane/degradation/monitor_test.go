@@ -14,20 +14,25 @@ import (
 	"furrow.example/furrow/internal/platform/sim"
 )
 
-type losslessDetector struct{ state *controlstate.State }
+type losslessDetector struct {
+	state        *controlstate.State
+	drainEndTime time.Duration
+	clock        platform.Clock
+}
 
 func (d losslessDetector) FollowerTimeout() time.Duration { return d.state.FadeTimeout() }
+func (d losslessDetector) IsDrainingRouteFailure() bool   { return d.clock.Now() < d.drainEndTime }
 func (losslessDetector) GetRecentLossRate() float64       { return 0 }
 
-// startMonitors runs six nodes until they know their peers.
-func startMonitors() (world *sim.World, authority *controltest.Authority, members []ident.Member) {
+// startMonitors runs six nodes until they know their peers. Until drainEndTime, they drain the backlog of a route failure.
+func startMonitors(drainEndTime time.Duration) (world *sim.World, authority *controltest.Authority, members []ident.Member, monitors []*Monitor) {
 	world, authority = sim.NewWorld(1), controltest.NewAuthority()
 	for index := range 6 {
 		world.AddHost(fmt.Sprint("node", index), func(env platform.Env) {
 			members = append(members, env.Self)
 			disk := NewTimedStore(env)
 			control := authority.Join(env, controlstate.Node{Member: env.Self})
-			New(env, control, losslessDetector{control.State()}, disk)
+			monitors = append(monitors, New(env, control, losslessDetector{control.State(), drainEndTime, env.Clock}, disk))
 			var write func()
 			write = func() { disk.probe(func() { env.Clock.AfterFunc(sampleInterval, write) }) }
 			write()
@@ -35,13 +40,13 @@ func startMonitors() (world *sim.World, authority *controltest.Authority, member
 	}
 	authority.SetVoters(members)
 	world.RunFor(3 * time.Second)
-	return world, authority, members
+	return world, authority, members, monitors
 }
 
 // On a fast network, a node learns that it is Down and joins again between two of its samples.
 func TestRejoinedNodeIsNotDegradedForItsOutage(t *testing.T) {
 	for outage := 3 * time.Second; outage < 5*time.Second; outage += sampleInterval {
-		world, authority, members := startMonitors()
+		world, authority, members, _ := startMonitors(0)
 		isolated, _ := authority.State().Node(members[0].Name)
 		world.Intercept = func(packet sim.Packet) bool {
 			return packet.From != isolated.Member && packet.To != isolated.Member.Name
@@ -58,7 +63,7 @@ func TestRejoinedNodeIsNotDegradedForItsOutage(t *testing.T) {
 
 func TestDiskIsDegradedOnlyForALastingStall(t *testing.T) {
 	t.Parallel()
-	world, authority, members := startMonitors()
+	world, authority, members, _ := startMonitors(0)
 	host := world.Host(members[0].Name)
 	isDegraded := func() bool { return authority.State().IsDegraded(host.Name) }
 	usualDelay := host.SyncDelay
@@ -74,7 +79,7 @@ func TestDiskIsDegradedOnlyForALastingStall(t *testing.T) {
 
 func TestLongFadesDegradeNoNodeAndSlowTheEchoes(t *testing.T) {
 	t.Parallel()
-	world, authority, members := startMonitors()
+	world, authority, members, _ := startMonitors(0)
 	world.Link.RetransmitFor = 5 * time.Second
 	authority.Apply(controlstate.SetFadeTimeout{Timeout: 2300 * time.Millisecond})
 	world.RunFor(time.Second)
@@ -89,4 +94,15 @@ func TestLongFadesDegradeNoNodeAndSlowTheEchoes(t *testing.T) {
 		world.Heal()
 		require.False(t, world.RunUntil(10*time.Second, isDegraded), member.Name)
 	}
+}
+
+func TestLaggingNodeKeepsItsTasksAndClientsWhileARouteFailureDrains(t *testing.T) {
+	t.Parallel()
+	const drainEndTime = 15 * time.Second
+	world, authority, members, monitors := startMonitors(drainEndTime)
+	world.Intercept = func(packet sim.Packet) bool { return packet.From != members[0] || packet.Class != platform.ClassData }
+	isDegraded := func() bool { return authority.State().IsDegraded(members[0].Name) }
+	world.RunFor(3 * time.Second)
+	require.False(t, world.RunUntil(drainEndTime-world.Now(), func() bool { return isDegraded() || monitors[0].IsOutvoted() }))
+	require.True(t, world.RunUntil(3*time.Second, isDegraded))
 }

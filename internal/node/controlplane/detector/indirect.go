@@ -14,6 +14,9 @@ import (
 // and the voters to probe the suspect, and delays its verdict until they could have answered. A node that fails alone
 // causes neither these messages nor this delay.
 
+// routeBacklogDuration is how long links with a quarter of spare capacity need for the backlog of a route failure.
+const routeBacklogDuration = 3 * platform.RouteRepairTimeout
+
 // suspectCensus counts a decider's undecided investigations that have current reports.
 type suspectCensus struct {
 	// Of accusedCount suspects, dueCount should have been reported by all observers, and partialCount of those lack two reports.

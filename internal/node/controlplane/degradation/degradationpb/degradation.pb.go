@@ -31,6 +31,7 @@ type Envelope struct {
 	//	*Envelope_LagReport
 	//	*Envelope_Vote
 	//	*Envelope_StatusRequest
+	//	*Envelope_Deferral
 	Message       isEnvelope_Message `protobuf_oneof:"message"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -118,6 +119,15 @@ func (x *Envelope) GetStatusRequest() *StatusRequest {
 	return nil
 }
 
+func (x *Envelope) GetDeferral() *Deferral {
+	if x != nil {
+		if x, ok := x.Message.(*Envelope_Deferral); ok {
+			return x.Deferral
+		}
+	}
+	return nil
+}
+
 type isEnvelope_Message interface {
 	isEnvelope_Message()
 }
@@ -142,6 +152,10 @@ type Envelope_StatusRequest struct {
 	StatusRequest *StatusRequest `protobuf:"bytes,5,opt,name=status_request,json=statusRequest,proto3,oneof"`
 }
 
+type Envelope_Deferral struct {
+	Deferral *Deferral `protobuf:"bytes,100,opt,name=deferral,proto3,oneof"`
+}
+
 func (*Envelope_Echo) isEnvelope_Message() {}
 
 func (*Envelope_EchoReply) isEnvelope_Message() {}
@@ -151,6 +165,8 @@ func (*Envelope_LagReport) isEnvelope_Message() {}
 func (*Envelope_Vote) isEnvelope_Message() {}
 
 func (*Envelope_StatusRequest) isEnvelope_Message() {}
+
+func (*Envelope_Deferral) isEnvelope_Message() {}
 
 // Echo waits in the same queues as the messages of tasks, in both directions.
 type Echo struct {
@@ -395,11 +411,48 @@ func (x *StatusRequest) GetIsDegraded() bool {
 	return false
 }
 
+// Deferral tells an outvoted node that a decider leaves its status unchanged for now.
+type Deferral struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deferral) Reset() {
+	*x = Deferral{}
+	mi := &file_furrow_degradation_v1_degradation_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deferral) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deferral) ProtoMessage() {}
+
+func (x *Deferral) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_degradation_v1_degradation_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deferral.ProtoReflect.Descriptor instead.
+func (*Deferral) Descriptor() ([]byte, []int) {
+	return file_furrow_degradation_v1_degradation_proto_rawDescGZIP(), []int{5}
+}
+
 var File_furrow_degradation_v1_degradation_proto protoreflect.FileDescriptor
 
 const file_furrow_degradation_v1_degradation_proto_rawDesc = "" +
 	"\n" +
-	"'furrow/degradation/v1/degradation.proto\x12\x15furrow.degradation.v1\"\xcb\x02\n" +
+	"'furrow/degradation/v1/degradation.proto\x12\x15furrow.degradation.v1\"\x8a\x03\n" +
 	"\bEnvelope\x121\n" +
 	"\x04echo\x18\x01 \x01(\v2\x1b.furrow.degradation.v1.EchoH\x00R\x04echo\x12<\n" +
 	"\n" +
@@ -407,7 +460,8 @@ const file_furrow_degradation_v1_degradation_proto_rawDesc = "" +
 	"\n" +
 	"lag_report\x18\x03 \x01(\v2 .furrow.degradation.v1.LagReportH\x00R\tlagReport\x121\n" +
 	"\x04vote\x18\x04 \x01(\v2\x1b.furrow.degradation.v1.VoteH\x00R\x04vote\x12M\n" +
-	"\x0estatus_request\x18\x05 \x01(\v2$.furrow.degradation.v1.StatusRequestH\x00R\rstatusRequestB\t\n" +
+	"\x0estatus_request\x18\x05 \x01(\v2$.furrow.degradation.v1.StatusRequestH\x00R\rstatusRequest\x12=\n" +
+	"\bdeferral\x18d \x01(\v2\x1f.furrow.degradation.v1.DeferralH\x00R\bdeferralB\t\n" +
 	"\amessage\"(\n" +
 	"\x04Echo\x12 \n" +
 	"\fsend_time_ns\x18\x01 \x01(\x03R\n" +
@@ -426,7 +480,9 @@ const file_furrow_degradation_v1_degradation_proto_rawDesc = "" +
 	"\rStatusRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vis_degraded\x18\x02 \x01(\bR\n" +
-	"isDegradedBLZJfurrow.example/furrow/internal/node/controlplane/degradation/degradationpbb\x06proto3"
+	"isDegraded\"\n" +
+	"\n" +
+	"\bDeferralBLZJfurrow.example/furrow/internal/node/controlplane/degradation/degradationpbb\x06proto3"
 
 var (
 	file_furrow_degradation_v1_degradation_proto_rawDescOnce sync.Once
@@ -440,13 +496,14 @@ func file_furrow_degradation_v1_degradation_proto_rawDescGZIP() []byte {
 	return file_furrow_degradation_v1_degradation_proto_rawDescData
 }
 
-var file_furrow_degradation_v1_degradation_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_furrow_degradation_v1_degradation_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_furrow_degradation_v1_degradation_proto_goTypes = []any{
 	(*Envelope)(nil),      // 0: furrow.degradation.v1.Envelope
 	(*Echo)(nil),          // 1: furrow.degradation.v1.Echo
 	(*LagReport)(nil),     // 2: furrow.degradation.v1.LagReport
 	(*Vote)(nil),          // 3: furrow.degradation.v1.Vote
 	(*StatusRequest)(nil), // 4: furrow.degradation.v1.StatusRequest
+	(*Deferral)(nil),      // 5: furrow.degradation.v1.Deferral
 }
 var file_furrow_degradation_v1_degradation_proto_depIdxs = []int32{
 	1, // 0: furrow.degradation.v1.Envelope.echo:type_name -> furrow.degradation.v1.Echo
@@ -454,12 +511,13 @@ var file_furrow_degradation_v1_degradation_proto_depIdxs = []int32{
 	2, // 2: furrow.degradation.v1.Envelope.lag_report:type_name -> furrow.degradation.v1.LagReport
 	3, // 3: furrow.degradation.v1.Envelope.vote:type_name -> furrow.degradation.v1.Vote
 	4, // 4: furrow.degradation.v1.Envelope.status_request:type_name -> furrow.degradation.v1.StatusRequest
-	2, // 5: furrow.degradation.v1.Vote.report:type_name -> furrow.degradation.v1.LagReport
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 5: furrow.degradation.v1.Envelope.deferral:type_name -> furrow.degradation.v1.Deferral
+	2, // 6: furrow.degradation.v1.Vote.report:type_name -> furrow.degradation.v1.LagReport
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_furrow_degradation_v1_degradation_proto_init() }
@@ -473,6 +531,7 @@ func file_furrow_degradation_v1_degradation_proto_init() {
 		(*Envelope_LagReport)(nil),
 		(*Envelope_Vote)(nil),
 		(*Envelope_StatusRequest)(nil),
+		(*Envelope_Deferral)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -480,7 +539,7 @@ func file_furrow_degradation_v1_degradation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_degradation_v1_degradation_proto_rawDesc), len(file_furrow_degradation_v1_degradation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
