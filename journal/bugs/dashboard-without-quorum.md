@@ -14,4 +14,7 @@ count, because a large fleet replaces them only after minutes. The loss is an ev
 **Rejected.** Adding the loss to `outage_ms`: a node may have failed at its end, and a standby may have run the task throughout, so that is no lower bound.
 For the same reason the health is `unknown`, not `stalled`: a claimant has no status until its assignment commits.
 
-**Tests.** `quorum_loss_test.go` in `health`, `TestDashboardShowsTheDurationOfAQuorumLoss`.
+**On a node that restores the quorum.** Such a node is connected before its second check, so it saw no loss, and showed an outage of 40 s as exactly 604 ms
+(14 of 30 seeds; the test had one seed). An independent model tester traced it. A silence that began within 2 s of the viewer's start now makes the outage a lower bound (0 of 100 seeds).
+
+**Tests.** `TestOutageAcrossALostQuorumIsNotUnderstated`, `quorum_loss_test.go` in `health`, `TestDashboardShowsTheDurationOfAQuorumLoss`.

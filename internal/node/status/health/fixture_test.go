@@ -29,8 +29,12 @@ type fixture struct {
 
 // startFixture adds detectSettings to the stage "detect". Its setting step_time is how long each step takes.
 func startFixture(t *testing.T, nodeCount int, detectSettings string) *fixture {
+	return startSeededFixture(t, 1, nodeCount, detectSettings)
+}
+
+func startSeededFixture(t *testing.T, seed uint64, nodeCount int, detectSettings string) *fixture {
 	cluster, err := simulator.StartCluster(simulator.Options{
-		Seed: 1, NodeCount: nodeCount,
+		Seed: seed, NodeCount: nodeCount,
 		Handlers: task.Registry{"reject": task.Stateless(func(task.Context, task.Message) error { return errors.New("no EXIF position") })},
 		WrapLauncher: simulator.DelayTasks(func(_ string, stage *furrowv1.StageSpec) simulator.TaskDelays {
 			stepTime, _ := time.ParseDuration(stage.Config["step_time"])

@@ -9,8 +9,17 @@ import (
 )
 
 func TestOutageAcrossALostQuorumIsNotUnderstated(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint("seed ", seed+1), func(t *testing.T) {
+			t.Parallel()
+			checkOutageAcrossALostQuorum(t, seed+1)
+		})
+	}
+}
+
+func checkOutageAcrossALostQuorum(t *testing.T, seed uint64) {
 	const outage = 40 * time.Second
-	f := startFixture(t, 7, "handler: identity, parallelism: 14")
+	f := startSeededFixture(t, seed, 7, "handler: identity, parallelism: 14")
 	for index := range 4 {
 		f.World.Host(fmt.Sprint("n", 4+index)).Crash()
 	}

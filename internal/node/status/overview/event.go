@@ -25,6 +25,8 @@ type event struct {
 	detectionTime time.Duration
 	// quorumLoss, if not nil, is the subject of kindDetached, or a time just before the event in which the outage may have begun.
 	quorumLoss *quorumLoss
+	// uptime is that of this node at time.
+	uptime time.Duration
 }
 
 // affectedTask is a task that an event has taken from its owner.
@@ -108,7 +110,8 @@ func (e *event) describeEvent(state *controlstate.State, now time.Duration) *fur
 	}
 	if outage := e.detectionTime + lastEndTime; outage >= time.Millisecond {
 		description.OutageMs = new(uint64(outage.Milliseconds()))
-		description.IsOutagePartial = !isMeasured || description.GetStrandedTaskCount() > 0 || e.isFailure() && (e.detectionTime == 0 || e.quorumLoss != nil)
+		mayBeginEarlier := e.isFailure() && (e.detectionTime == 0 || e.quorumLoss != nil || e.uptime-e.detectionTime < unobservedLossTime)
+		description.IsOutagePartial = !isMeasured || description.GetStrandedTaskCount() > 0 || mayBeginEarlier
 	}
 	if e.quorumLoss != nil && (e.isFailure() || e.kind == kindDetached) {
 		description.QuorumLoss = e.quorumLoss.describeLoss()

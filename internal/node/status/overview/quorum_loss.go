@@ -10,6 +10,8 @@ const (
 	// connectionCheckInterval is how often a timeline checks that it has a quorum. Only two consecutive failures count,
 	// because a new voter is not connected until its first polls are answered.
 	connectionCheckInterval = time.Second
+	// A node does not observe a loss of the quorum that ends within unobservedLossTime of its start, as it does if it restores the quorum.
+	unobservedLossTime = 2 * connectionCheckInterval
 	// reconnectionPeriod is how long after the return of a quorum the failures of the time without one are still recorded.
 	reconnectionPeriod = 10 * time.Second
 )

@@ -48,11 +48,12 @@ type timeline struct {
 	// departedNodes holds the Down nodes that were drained. Their absence is intended.
 	departedNodes map[string]bool
 	// lastLoss is nil until the first loss of the quorum.
-	lastLoss *quorumLoss
+	lastLoss  *quorumLoss
+	startTime time.Duration
 }
 
 func newTimeline(env platform.Env, state *controlstate.State) *timeline {
-	t := &timeline{env: env, state: state, absentNodes: absentNodes{}, departedNodes: map[string]bool{}}
+	t := &timeline{env: env, state: state, absentNodes: absentNodes{}, departedNodes: map[string]bool{}, startTime: env.Clock.Now()}
 	t.recordChange(controlstate.Change{})
 	return t
 }
@@ -197,6 +198,7 @@ func (t *timeline) findCause(owner ident.Member, isFailover bool) *event {
 
 func (t *timeline) addEvent(kind string, member ident.Member) *event {
 	added := &event{time: t.env.Clock.Now(), kind: kind, member: member, quorumLoss: t.findRecentLoss()}
+	added.uptime = added.time - t.startTime
 	if len(t.events) == maxEventCount {
 		t.events = slices.Delete(t.events, 0, 1)
 	}
