@@ -59,5 +59,9 @@ A late packet is given the source of the newest, so it cannot move the connectio
 
 ## Wrong guesses
 
+- The longer timeout under congestion outlasted the exclusion of the other node, so a stream whose two nodes had changed their addresses alternated between them
+  for over 30 s. An independent model tester found that with the reproducer of HANG-16. A stream now tries each address of a route once, and then searches.
+- Clients left a node as soon as it reported itself detached, which it does briefly after a long fade: 51 of 216 stream attempts in one run of `narrowband`, and as many back.
+  They now wait as long as their silence timeout is extended.
 - The coalescing delay started at time zero. In virtual time the library's monotonic clock is negative, so that was the far future, and a test spun for ten minutes.
 - The first probe test also counted the server's probes, and showed 61 against 51 packets. The client alone sends 22 in a fade of 2 s.
