@@ -150,6 +150,7 @@ func (u *chunkUpload) pollRequests(ctx context.Context, address string, allowsRe
 			}
 		})
 		if response.GetIsStored() && len(response.GetPendingNodes()) == 0 {
+			u.client.hasProtocol4.Store(true)
 			return errUploadEnded
 		}
 		for _, encoded := range response.GetRequestedHashes() {

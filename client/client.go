@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 
@@ -35,6 +36,8 @@ type Client struct {
 	endpoints   *endpointSet
 	revocations *revocationList
 	timeScale   sharedScale
+	// hasProtocol4 is set once a node has accepted an upload in chunks.
+	hasProtocol4 atomic.Bool
 	// ownSocket is nil if the caller supplied Config.PacketConn.
 	ownSocket net.PacketConn
 

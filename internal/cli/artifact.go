@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 
 	"furrow.example/furrow/client"
@@ -23,6 +24,8 @@ const (
 	// minUploadBytesPerSecond determines by how much artifacts extend --timeout, in which a node may have to fetch them.
 	minUploadBytesPerSecond = 128 << 10
 	maxConcurrentUploads    = 4
+	// minAnnouncedBytes take about a second to read and hash.
+	minAnnouncedBytes = 256 << 20
 	// refreshInterval keeps the cluster from deleting an artifact while the others are still being uploaded.
 	refreshInterval = 3 * time.Minute
 	// maxLookupTime keeps a lookup that needs a quorum from delaying the refusal of an update without one.
@@ -108,6 +111,7 @@ func prepareUploads(ctx context.Context, in *invocation, file *spec.File) (uploa
 	if err != nil {
 		return nil, err
 	}
+	var contentBytes int64
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentUploads)
 	for _, path := range paths {
@@ -118,7 +122,10 @@ func prepareUploads(ctx context.Context, in *invocation, file *spec.File) (uploa
 				upload.options.Uses = append(upload.options.Uses, &furrowv1.ArtifactUse{Stage: use.Stage.GetName(), Arch: use.Entry.GetArch()})
 			}
 		}
-		uploads = append(uploads, upload)
+		uploads, contentBytes = append(uploads, upload), contentBytes+path.source.ContentBytes
+	}
+	if contentBytes >= minAnnouncedBytes && isTerminal(getRawWriter(in.ErrOrStderr())) {
+		in.PrintErrf("Reading %s of artifacts.\n", humanize.IBytes(uint64(contentBytes)))
 	}
 	result := make(chan error, 1)
 	go func() {
@@ -127,7 +134,6 @@ func prepareUploads(ctx context.Context, in *invocation, file *spec.File) (uploa
 		}
 		result <- group.Wait()
 	}()
-	defer in.showBar("Reading artifacts", -1, func() int64 { return 0 })()
 	select {
 	case err := <-result:
 		if err != nil {

@@ -174,6 +174,7 @@ func TestRollingUpgradeUnderFaultsLosesNothing(t *testing.T) {
 	f.upgradeNextNode()
 	f.factor = 2
 	upgraded.applyLedger("update", "live", 2, false, "--address", old.nodes[0].APIAddress)
+	upgraded.requireRefusalOfArtifacts()
 	f.killOwner(false)
 	f.upgradeNextNode()
 	f.upgradeNextNode()
@@ -181,6 +182,7 @@ func TestRollingUpgradeUnderFaultsLosesNothing(t *testing.T) {
 	upgraded.waitForProtocolVersion(4)
 	f.killOwner(true) // A task switches to the new protocol at its next assignment.
 	upgraded.rescaleLedger()
+	require.NotContains(t, upgraded.runCommand("", "pipeline", "list", "--json"), "tree:", "an unchanged artifact became new code")
 	old.waitForTicks("live", 2)
 	liveCount := stopPublishing()
 	old.waitUntil("the follower has all results", func() bool { return strings.Count(old.readFile("live.results"), "\n") >= liveCount })
@@ -197,6 +199,16 @@ func TestRollingUpgradeUnderFaultsLosesNothing(t *testing.T) {
 	upgraded.requireLedgerRest("spooled", f.spooledCount+100, "")
 	require.Empty(t, (&droneFixture{cluster: upgraded, drone: &old.nodes[0]}).listSpools("held", "loss"))
 	old.requireNoLoggedError()
+}
+
+// requireRefusalOfArtifacts asks the first node, which is upgraded, and the last, which is not.
+func (c *cluster) requireRefusalOfArtifacts() {
+	const pipeline = "{name: early, stages: [{name: run, command: [./run], artifacts: [{path: '%s'}]}]}"
+	for _, node := range []devNode{c.nodes[0], c.nodes[len(c.nodes)-1]} {
+		for _, path := range []string{"ledger.py", "sha256:" + strings.Repeat("0", 64)} {
+			c.requireFailure("CONFLICT.*needs protocol version 4", fmt.Sprintf(pipeline, path), "pipeline", "submit", "-", "--address", node.APIAddress)
+		}
+	}
 }
 
 func (c *cluster) pausePipeline(pipeline string) {

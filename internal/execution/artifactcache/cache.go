@@ -17,7 +17,7 @@ import (
 // removalDelay lets a restarting instance reuse its directory.
 const removalDelay = 30 * time.Second
 
-var errIncomplete = errors.New("a file of the unpacked artifact is missing")
+var errIncomplete = errors.New("a file of the unpacked artifact is missing or changed")
 
 // Config connects a Cache to its node.
 type Config struct {
@@ -50,9 +50,8 @@ type entry struct {
 	// release returns the disk space of the directory, or the entries that it combines.
 	release func()
 	files   FileList
-	// isFile means that the artifact stands for the only file in directory. No file was written after unpackTime.
-	isFile     bool
-	unpackTime time.Time
+	// isFile means that the artifact stands for the only file in directory.
+	isFile bool
 }
 
 // New returns an empty Cache.
@@ -64,7 +63,7 @@ func New(config Config) (*Cache, error) {
 }
 
 // PrepareDirectory returns a directory with the content of the artifact, which the cache keeps at least until ctx ends.
-// If any of its files has been deleted, it returns a new one.
+// If any of its files has been deleted or changed, it returns a new one.
 func (c *Cache) PrepareDirectory(ctx context.Context, hash string) (string, error) {
 	return c.useEntry(ctx, hash, func(target *entry) error { return c.unpackEntry(ctx, target) })
 }
@@ -99,20 +98,14 @@ func (c *Cache) prepareEntry(target *entry, fill func(*entry) error) (string, er
 		if err != nil {
 			return "", errors.Join(err, target.removeDirectory())
 		}
-		target.unpackTime = time.Now()
-	} else if err := target.files.CheckExistence(); err != nil {
-		c.replaceEntry(target, err)
+	} else if err := target.files.CheckUnchanged(); err != nil {
+		c.config.Logger.Warn("artifact is unpacked again", "directory", target.directory, "error", err)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.forgetEntry(target)
 		return "", errIncomplete
 	}
 	return target.directory, nil
-}
-
-// replaceEntry makes the next user of the key prepare a new directory.
-func (c *Cache) replaceEntry(replaced *entry, cause error) {
-	c.config.Logger.Warn("artifact is unpacked again", "directory", replaced.directory, "error", cause)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.forgetEntry(replaced)
 }
 
 // forgetEntry requires c.mutex.

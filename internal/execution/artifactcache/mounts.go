@@ -39,7 +39,7 @@ func (c *Cache) combineArtifacts(ctx context.Context, artifacts []*furrowv1.Arti
 	group, ctx := errgroup.WithContext(ctx)
 	for index, artifact := range artifacts {
 		group.Go(func() (err error) {
-			parts[index], err = c.acquireUnmodifiedEntry(ctx, artifact.GetHash())
+			parts[index], _, err = c.acquirePreparedEntry(artifact.GetHash(), func(part *entry) error { return c.unpackEntry(ctx, part) })
 			return err
 		})
 	}
@@ -57,38 +57,6 @@ func (c *Cache) combineArtifacts(ctx context.Context, artifacts []*furrowv1.Arti
 	return nil
 }
 
-// acquireUnmodifiedEntry unpacks an artifact again if a task has written to one of its files, so that new code does not start
-// with what the old code has left. The caller releases the entry, also after an error.
-func (c *Cache) acquireUnmodifiedEntry(ctx context.Context, hash string) (*entry, error) {
-	isNew := false
-	unpack := func(target *entry) error {
-		isNew = true
-		return c.unpackEntry(ctx, target)
-	}
-	for {
-		part, _, err := c.acquirePreparedEntry(hash, unpack)
-		if err != nil || isNew {
-			return part, err
-		}
-		if err = part.checkUnmodified(); err == nil {
-			return part, nil
-		}
-		c.replaceEntry(part, err)
-		c.releaseEntry(part)
-	}
-}
-
-func (e *entry) checkUnmodified() error {
-	for path := range e.files.iteratePaths {
-		if info, err := os.Lstat(path); err != nil {
-			return err
-		} else if info.Mode().IsRegular() && info.ModTime().After(e.unpackTime) {
-			return fmt.Errorf("file %s was modified", path)
-		}
-	}
-	return nil
-}
-
 // linkFiles adds the files of part to directory. It follows no symbolic link, and replaces nothing.
 func linkFiles(part *entry, mount, directory string) error {
 	parent := directory
@@ -98,7 +66,7 @@ func linkFiles(part *entry, mount, directory string) error {
 			return err
 		}
 	}
-	for source := range part.files.iteratePaths {
+	for source := range part.files.iterateFiles {
 		name, isEntry := strings.CutPrefix(source, filepath.Clean(part.directory)+string(filepath.Separator))
 		if !isEntry {
 			continue

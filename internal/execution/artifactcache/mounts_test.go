@@ -2,6 +2,7 @@ package artifactcache
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -80,7 +81,6 @@ func TestUpdateSharesOnlyTheUnmodifiedFilesOfUnchangedArtifacts(t *testing.T) {
 	require.NoError(t, err)
 	requireContent(t, "program", first+"/env/bin/tool")
 	require.NoError(t, os.WriteFile(first+"/lib/labels", []byte("changed"), 0o600))
-	require.NoError(t, os.Chtimes(first+"/lib/labels", time.Time{}, time.Now().Add(time.Second))) // The kernel's clock is coarse.
 
 	artifacts[0] = c.addArtifact("lib/main.py", "second", ".", ".")
 	second, err := c.PrepareWorkingDirectory(t.Context(), artifacts)
@@ -120,4 +120,31 @@ func TestCollidingMountsFailAndLeaveNothing(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, entries)
 	})
+}
+
+func TestChangedFileIsUnpackedAgainAtTheNextStart(t *testing.T) {
+	t.Parallel()
+	c := newTreeCache(t)
+	for mount, name := range map[string]string{".": "table", "data": "data/table"} {
+		artifacts := []*furrowv1.ArtifactSpec{c.addArtifact("table", "values", ".", mount)}
+		for _, change := range []func(path string) error{
+			func(path string) error { return os.Truncate(path, 0) },
+			func(path string) error { // The size stays, and the kernel's clock may not have advanced yet.
+				return errors.Join(os.WriteFile(path, []byte("edited"), 0o600), os.Chtimes(path, time.Time{}, time.Now().Add(time.Second)))
+			},
+			func(path string) error { return errors.Join(os.Remove(path), os.Mkdir(path, 0o700)) },
+			func(string) error { return nil },
+		} {
+			directory, err := c.PrepareWorkingDirectory(t.Context(), artifacts)
+			require.NoError(t, err)
+			requireContent(t, "values", filepath.Join(directory, name))
+			require.NoError(t, change(filepath.Join(directory, name)))
+		}
+		directory, err := c.PrepareWorkingDirectory(t.Context(), artifacts)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "scratch"), nil, 0o600))
+		shared, err := c.PrepareWorkingDirectory(t.Context(), artifacts)
+		require.NoError(t, err)
+		require.Equal(t, directory, shared, "a task may add files")
+	}
 }

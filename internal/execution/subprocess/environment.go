@@ -46,7 +46,7 @@ var markInheritedDescriptors = sync.OnceFunc(func() {
 })
 
 // pythonInstaller writes the embedded Python package once per node process, so that it matches the node's version, and
-// again if any of its files is missing.
+// again if any of its files is missing or changed.
 type pythonInstaller struct {
 	directory string
 	mutex     sync.Mutex
@@ -57,7 +57,7 @@ type pythonInstaller struct {
 func (i *pythonInstaller) installPackage() (pythonPath string, err error) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	if i.files == nil || i.files.CheckExistence() != nil {
+	if i.files == nil || i.files.CheckUnchanged() != nil {
 		i.files = nil
 		if err := artifactcache.RemoveTaskFiles(i.directory); err != nil {
 			return "", err

@@ -70,7 +70,7 @@ func (c *entryChecker) admitEntry(header *tar.Header) error {
 	case c.entryTypes[c.hashName(parent)] != tar.TypeDir:
 		violation = "does not follow a directory entry for its parent"
 	case isLink && !c.allowsLink(parent, header.Linkname):
-		violation = fmt.Sprintf("is a symbolic link to %q, which is outside the artifact", header.Linkname)
+		violation = fmt.Sprintf("is a symbolic link to %q, which is outside the artifact; put a copy there, as `python3 -m venv --copies` does", header.Linkname)
 	}
 	if violation != "" {
 		return errcode.New(errcode.InvalidArgument, "artifact entry %.200q %s", header.Name, violation)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"furrow.example/furrow/internal/model/chunktree"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/model/spec"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -23,7 +24,8 @@ func (s *Service) IsDownloading(task ident.TaskID) bool {
 func (s *Service) DescribeDownloads(stage *furrowv1.StageSpec) string {
 	var sizeBytes, missingBytes int64
 	isDownloading, isKnown := false, true
-	for _, entry := range spec.SelectArtifacts(stage, getArchitecture(s.control.State(), s.env.Self.Name)) {
+	entries := spec.SelectArtifacts(stage, getArchitecture(s.control.State(), s.env.Self.Name))
+	for _, entry := range entries {
 		if running := s.treeDownloads[entry.GetHash()]; running != nil {
 			treeBytes, treeMissingBytes, isTreeKnown := s.chunks.MeasureDownload(running.root)
 			sizeBytes, missingBytes, isDownloading, isKnown = sizeBytes+treeBytes, missingBytes+treeMissingBytes, true, isKnown && isTreeKnown
@@ -37,6 +39,13 @@ func (s *Service) DescribeDownloads(stage *furrowv1.StageSpec) string {
 		return ""
 	case !isKnown:
 		return "the task waits for its artifacts, whose download is starting"
+	}
+	for _, entry := range entries { // The total stays the same when one of several downloads ends.
+		if root, isTree := chunktree.ParseID(entry.GetHash()); isTree && s.copies[entry.GetHash()] != nil {
+			if parsed := s.chunks.ReadRoot(root); parsed != nil {
+				sizeBytes += parsed.SizeBytes
+			}
+		}
 	}
 	return fmt.Sprintf("the task waits for its artifacts: %s of %s have arrived (%d%%)", humanize.IBytes(uint64(sizeBytes-missingBytes)),
 		humanize.IBytes(uint64(sizeBytes)), 100*(sizeBytes-missingBytes)/max(1, sizeBytes))
