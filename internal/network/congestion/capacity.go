@@ -110,6 +110,9 @@ func (c *capacity) charge(now time.Time, size int) {
 
 // computeDelay returns how long a sender that may run ahead by burst must wait.
 func (c *capacity) computeDelay(now time.Time, burst time.Duration) time.Duration {
+	if c.limit == 0 {
+		return 0
+	}
 	debt := c.busyUntil.Sub(now)
 	if debt <= burst {
 		return 0

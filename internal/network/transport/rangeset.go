@@ -13,6 +13,10 @@ type rangeSet []interval
 // add inserts added. An empty interval counts as an element, because it stands for the content of an empty message.
 func (s *rangeSet) add(added interval) {
 	end := len(*s)
+	if end > 0 && (*s)[end-1].start <= added.start && added.start <= (*s)[end-1].end { // the usual case
+		(*s)[end-1].end = max((*s)[end-1].end, added.end)
+		return
+	}
 	for end > 0 && (*s)[end-1].start > added.end {
 		end--
 	}

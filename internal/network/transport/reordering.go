@@ -22,7 +22,7 @@ type reordering struct {
 
 // getDelay returns how much longer than a round trip the ack of a passed packet may take, or 0 on an ordered path.
 func (r *reordering) getDelay(now time.Time) time.Duration {
-	if now.Sub(r.sampleTime) > reorderingMemory {
+	if r.delay == 0 || now.Sub(r.sampleTime) > reorderingMemory {
 		return 0
 	}
 	return r.delay
