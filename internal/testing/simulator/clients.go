@@ -8,6 +8,7 @@ import (
 	"furrow.example/furrow/internal/model/producerhash"
 	"furrow.example/furrow/internal/node"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
 const (
@@ -158,8 +159,9 @@ func (c *Consumer) ListPayloads() (payloads []string) {
 
 func (c *Consumer) subscribe() {
 	generation, afterSequence := c.generation, uint64(len(c.Results))
+	const scope = furrowv1.ConsumerScope_CONSUMER_SCOPE_UNSPECIFIED
 	var subscription *gateway.Subscription
-	subscription = c.node.Gateway.Consume(c.task, c.output, c.name, &afterSequence, func(results []gateway.Result, _ uint64, err error) {
+	subscription = c.node.Gateway.ConsumeWithScope(c.task, c.output, c.name, scope, c.getHistory(), &afterSequence, func(results []gateway.Result, _ uint64, err error) {
 		switch {
 		case generation != c.generation:
 			subscription.Close() // The node was paused when the client left it.
@@ -171,6 +173,14 @@ func (c *Consumer) subscribe() {
 	})
 	c.cancels = append(c.cancels, subscription.Close)
 	c.acknowledgeResults()
+}
+
+// getHistory returns what a client sends, so that a task can tell whether a forced recovery has replaced its results.
+func (c *Consumer) getHistory() (history gateway.ConsumerHistory) {
+	if len(c.Results) > 0 {
+		history.ReceivedEpoch = c.Results[len(c.Results)-1].Epoch
+	}
+	return history
 }
 
 func (c *Consumer) receiveResults(subscription *gateway.Subscription, results []gateway.Result) {
@@ -188,7 +198,7 @@ func (c *Consumer) receiveResults(subscription *gateway.Subscription, results []
 func (c *Consumer) acknowledgeResults() {
 	if !c.IsStalled && c.acknowledgedCount < len(c.Results) {
 		count := len(c.Results)
-		c.cancels = append(c.cancels, c.node.Gateway.Acknowledge(c.task, c.output, c.name, uint64(count), func(err error) {
+		c.cancels = append(c.cancels, c.node.Gateway.AcknowledgeCursor(c.task, c.output, c.name, c.getHistory(), uint64(count), func(err error) {
 			if err == nil {
 				c.acknowledgedCount = max(c.acknowledgedCount, count)
 			}
