@@ -326,7 +326,7 @@ func (s *simulation) requireRecovery() {
 		s.waitUntil(10*time.Second, "the log has the preferred witnesses", func() bool {
 			return haveSameMembers(h.getRecord().Witnesses.Members, owner.log.service.placement.ChooseWitnesses())
 		})
-		owner.waitUntilRepaired(10 * time.Second)
+		s.waitUntil(10*time.Second, "the log is repaired and restored", func() bool { return !owner.log.isUnderReplicated() && !owner.log.hasDamagedReplica() })
 		require.Empty(s.t, owner.log.Status().Code)
 		for _, other := range h.owners {
 			require.True(s.t, other == owner || other.token < owner.log.Ballot(), "token: %d exceeds the owner's %d", other.token, owner.log.Ballot())
