@@ -52,7 +52,7 @@ var catalog = []defect{
 		file:     "internal/node/dataplane/keyedstate/index.go",
 		original: "mergeRows(x.readPage(position).rows, rows[:end])",
 		mutated:  "mergeRows(rows[:end], x.readPage(position).rows)",
-		check:    check{"internal/testing/simulator", randomTrials, "did not start from the state|the keyed state in log entry"},
+		check:    check{"internal/node/dataplane/keyedstate", "TestIndexMatchesAMap", "Not equal"},
 	},
 	{
 		name:     "P2 skip the update of a page of keyed state that is not split",
