@@ -13,7 +13,7 @@ const unlimitedBytesPerSecond = 20e6 / 8
 func (n *network) MeasureUplink() platform.Uplink {
 	if !n.world.Link.HasTransport {
 		rate := cmp.Or(n.process.host.getBytesPerSecond(), unlimitedBytesPerSecond)
-		return platform.Uplink{BytesPerSecond: rate, Backlog: max(0, n.dataEndTime-n.world.now)}
+		return platform.Uplink{BytesPerSecond: rate, Backlog: max(n.process.host.ReportedBacklog, n.dataEndTime-n.world.now)}
 	}
 	uplink, unsentBytes := platform.Uplink{BytesPerSecond: n.uplink.EstimateRate(n.world.getControllerTime(), n.estimateTypicalRTT())}, 0
 	for _, class := range []platform.Class{platform.ClassUrgent, platform.ClassData} {

@@ -32,6 +32,8 @@ type Host struct {
 	CPULimit float64
 	// Link degrades the host's link. It may be changed at any time.
 	Link HostLink
+	// ReportedBacklog is the least Uplink.Backlog of an ideal link. It makes the node count as behind, and delays no message.
+	ReportedBacklog time.Duration
 	// Cell locates the host in World.Mesh. It may be changed at any time.
 	Cell int
 	// WallTimeOffset is the error of the host's calendar time.

@@ -93,18 +93,12 @@ func TestVoterInAFadeLeavesRetransmissionToItsTransport(t *testing.T) {
 	c.waitUntil(time.Second, "the proposal has executed", func() bool { return c.hasPipeline("n1", 1) })
 }
 
-type backloggedNetwork struct{ platform.BudgetNetwork }
-
-func (n backloggedNetwork) MeasureUplink() platform.Uplink {
-	return platform.Uplink{BytesPerSecond: n.BudgetNetwork.MeasureUplink().BytesPerSecond, Backlog: time.Second}
-}
-
 func TestNodeWithAFullLinkToleratesMoreLostPolls(t *testing.T) {
 	t.Parallel()
 	measureDisconnectionTime := func(isBehind bool) time.Duration {
 		c := startCluster(t, 1, 12, 5)
-		if env := c.Host("n11").Env(); isBehind {
-			*env.Budget = *platform.NewBudget(env.Clock, backloggedNetwork{env.Network.(platform.BudgetNetwork)})
+		if isBehind {
+			c.Host("n11").ReportedBacklog = time.Second
 		}
 		startTime := c.Now()
 		c.Isolate("n11")

@@ -106,3 +106,19 @@ func TestLaggingNodeKeepsItsTasksAndClientsWhileARouteFailureDrains(t *testing.T
 	require.False(t, world.RunUntil(drainEndTime-world.Now(), func() bool { return isDegraded() || monitors[0].IsOutvoted() }))
 	require.True(t, world.RunUntil(3*time.Second, isDegraded))
 }
+
+func TestOverloadedFleetDegradesNoNodeUntilItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	world, authority, members, monitors := startMonitors(0)
+	setBacklogs := func(backlog time.Duration) {
+		for _, host := range world.Hosts() {
+			host.ReportedBacklog = backlog
+		}
+	}
+	setBacklogs(time.Second)
+	world.Intercept = func(packet sim.Packet) bool { return packet.From != members[0] || packet.Class != platform.ClassData }
+	isDegraded := func() bool { return authority.State().IsDegraded(members[0].Name) }
+	require.False(t, world.RunUntil(20*time.Second, func() bool { return isDegraded() || monitors[0].IsOutvoted() }))
+	setBacklogs(0)
+	require.True(t, world.RunUntil(3*time.Second, isDegraded))
+}

@@ -43,24 +43,10 @@ func (c *cluster) countMessages() *messageCounts {
 	return counts
 }
 
-// uplinkOverride reports a backlog on an otherwise unchanged network.
-type uplinkOverride struct {
-	platform.BudgetNetwork
-	backlog time.Duration
-}
-
-func (n *uplinkOverride) MeasureUplink() platform.Uplink {
-	uplink := n.BudgetNetwork.MeasureUplink()
-	uplink.Backlog = n.backlog
-	return uplink
-}
-
 // overloadNode makes the named node count as behind until the result is called.
 func (c *cluster) overloadNode(name string) (endOverload func()) {
-	env := c.nodes[name].env
-	network := &uplinkOverride{BudgetNetwork: env.Network.(platform.BudgetNetwork), backlog: time.Second}
-	*env.Budget = *platform.NewBudget(env.Clock, network)
-	return func() { network.backlog = 0 }
+	c.Host(name).ReportedBacklog = time.Second
+	return func() { c.Host(name).ReportedBacklog = 0 }
 }
 
 func TestRequestsAreNotRepeatedDuringAFade(t *testing.T) {
