@@ -10,6 +10,7 @@
 //	hedge       max(3T/8, 3 RTT)                     150 ms                    900 ms
 //	probe       max(T/16, RTT/2, silence/8), <= T    25 to 400 ms              150 ms to 2.4 s
 //	retry       T + 2 RTT, doubled up to 4T          460 ms to 1.6 s           2.7 to 9.6 s
+//	absence     3T, at least 7 s                     7 s                       7.2 s
 //	any other   its value at 400 ms, times T/400 ms  x1                        x6
 package timescale
 
@@ -24,6 +25,8 @@ const (
 	BaseTimeout = 400 * time.Millisecond
 	// MaxTimeout limits the failure timeout, whatever a measurement or a peer reports.
 	MaxTimeout = 5 * time.Second
+	// MinAbsenceTimeout is the least silence after which the promises count a node as a loss.
+	MinAbsenceTimeout = 7 * time.Second
 
 	minKeepaliveInterval = 250 * time.Millisecond
 	maxRetryTimeouts     = 4
@@ -39,6 +42,9 @@ func New(failureTimeout time.Duration) Scale {
 
 // FailureTimeout returns T. A shorter silence may be a fade, and is no evidence against a peer or a path.
 func (s Scale) FailureTimeout() time.Duration { return BaseTimeout + s.excess }
+
+// AbsenceTimeout is the silence after which a node counts as a loss. Two fades in a row make no node absent.
+func (s Scale) AbsenceTimeout() time.Duration { return max(MinAbsenceTimeout, 3*s.FailureTimeout()) }
 
 // ScaleInterval converts an interval that suits BaseTimeout to this scale.
 func (s Scale) ScaleInterval(baseInterval time.Duration) time.Duration {

@@ -14,15 +14,15 @@ func TestIntervalsMatchDocumentedTable(t *testing.T) {
 		roundTripTime        time.Duration
 		expectedMilliseconds []int64
 	}{
-		{Scale{}, 30 * time.Millisecond, []int64{25, 250, 150, 25, 400, 460, 1600, 1000}},
-		{New(2400 * time.Millisecond), 150 * time.Millisecond, []int64{150, 800, 900, 150, 2400, 2700, 9600, 6000}},
+		{Scale{}, 30 * time.Millisecond, []int64{25, 250, 150, 25, 400, 460, 1600, 7000, 1000}},
+		{New(2400 * time.Millisecond), 150 * time.Millisecond, []int64{150, 800, 900, 150, 2400, 2700, 9600, 7200, 6000}},
 	} {
 		scale, roundTripTime := test.scale, test.roundTripTime
 		var milliseconds []int64
 		for _, interval := range []time.Duration{
 			scale.HeartbeatInterval(), scale.KeepaliveInterval(), scale.ComputeHedgeDelay(roundTripTime),
 			scale.ComputeProbeInterval(roundTripTime, 0), scale.ComputeProbeInterval(roundTripTime, time.Hour),
-			scale.ComputeRetryDelay(roundTripTime, 0), scale.ComputeRetryDelay(roundTripTime, 100), scale.ScaleInterval(time.Second),
+			scale.ComputeRetryDelay(roundTripTime, 0), scale.ComputeRetryDelay(roundTripTime, 100), scale.AbsenceTimeout(), scale.ScaleInterval(time.Second),
 		} {
 			milliseconds = append(milliseconds, interval.Milliseconds())
 		}

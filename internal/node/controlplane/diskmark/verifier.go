@@ -19,12 +19,8 @@ const (
 	auditLifetime = time.Minute
 	// toleratedLossCount is the number of simultaneous losses that the promises cover.
 	toleratedLossCount = 2
-	// minorityTimeout is how long the other live observers are awaited after a majority has confirmed a disk. That majority
-	// may have missed the later marks.
-	minorityTimeout = time.Second
-	// reportTimeout is how long an observer is awaited without a verdict, after which it counts as a loss.
-	reportTimeout = 7 * time.Second
-	// minQueryRoundCount keeps a lost datagram or a pause of this node from ending either wait.
+	minMinorityTimeout = time.Second
+	// minQueryRoundCount keeps a lost datagram or a pause of this node from ending a wait for observers.
 	minQueryRoundCount = 3
 )
 
@@ -93,7 +89,7 @@ func (v *verifier) VerifyDiskWithout(earlier, current ident.Member, isAbsent fun
 		node, found := v.view.Node(observer.Name)
 		return found && node.Status != controlstate.NodeDown && !isAbsent(observer)
 	}
-	if verdict == Intact && slices.ContainsFunc(running.silentObservers, isAwaited) && !v.hasWaited(running, minorityTimeout) {
+	if verdict == Intact && slices.ContainsFunc(running.silentObservers, isAwaited) && !v.hasWaited(running, v.getMinorityTimeout()) {
 		return Unknown
 	}
 	return verdict
@@ -121,8 +117,14 @@ func (v *verifier) IsAuditComplete(current ident.Member, isAbsent func(observer 
 	}
 	isAwaited := func(observer ident.Member) bool { return !isAbsent(observer) }
 	// A node that counts as absent may just have returned.
-	return len(a.silentObservers) == 0 || v.hasWaited(a, reportTimeout) ||
-		!slices.ContainsFunc(a.silentObservers, isAwaited) && v.hasWaited(a, minorityTimeout)
+	return len(a.silentObservers) == 0 || v.hasWaited(a, v.env.Network.TimeScale().AbsenceTimeout()) ||
+		!slices.ContainsFunc(a.silentObservers, isAwaited) && v.hasWaited(a, v.getMinorityTimeout())
+}
+
+// getMinorityTimeout returns how long the other live observers are awaited after a majority has confirmed a disk. That majority
+// may have missed the later marks.
+func (v *verifier) getMinorityTimeout() time.Duration {
+	return max(minMinorityTimeout, 2*v.env.Network.TimeScale().FailureTimeout())
 }
 
 func (v *verifier) hasWaited(a *audit, timeout time.Duration) bool {

@@ -2,17 +2,13 @@ package epaxos
 
 import (
 	"slices"
-	"time"
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/diskmark"
 )
 
-const (
-	absenceProbeTimeout = time.Second
-	// absenceProbeCount consecutive probes take the 7 s after which an absent node counts as a loss.
-	absenceProbeCount = 7
-)
+// absenceProbeCount consecutive probes take the time after which an absent node counts as a loss.
+const absenceProbeCount = 7
 
 // absenceCheck lets a majority that is no quorum continue without the other voters, which it could otherwise never
 // replace.
@@ -43,7 +39,8 @@ type absenceCheck struct {
 func (c *absenceCheck) start() {
 	if q := c.replica.quorums; (q.regular > q.majority || c.hasRestartedVoter) && !c.isProbing {
 		c.isProbing = true
-		c.group.probeAllVoters(c.replica.config, newFixedTimeout(absenceProbeTimeout), c.handleProbeResult)
+		timeout := c.group.env.Network.TimeScale().AbsenceTimeout() / absenceProbeCount
+		c.group.probeAllVoters(c.replica.config, newFixedTimeout(timeout), c.handleProbeResult)
 	}
 }
 
@@ -108,7 +105,7 @@ func (c *absenceCheck) countIntactResponders(result *probeResult) int {
 	return count
 }
 
-// noteMessage also takes the probe replies that a slow disk has delayed beyond absenceProbeTimeout. Other messages do
+// noteMessage also takes the probe replies that a slow disk has delayed beyond the timeout of a probe. Other messages do
 // not interrupt the probes, because a voter that sends but does not receive never votes.
 func (c *absenceCheck) noteMessage(sender ident.Member, isRestarted, isProbeReply bool) {
 	c.hasRestartedVoter = c.hasRestartedVoter || isRestarted

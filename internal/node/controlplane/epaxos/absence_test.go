@@ -7,8 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/internal/base/timescale"
 	"furrow.example/furrow/internal/platform/sim"
 )
+
+// absenceProbeTimeout is that of the base time scale.
+const absenceProbeTimeout = timescale.MinAbsenceTimeout / absenceProbeCount
 
 // shutDownAndStart cuts the power of all nodes, and starts the given ones.
 func (c *cluster) shutDownAndStart(indexes ...int) {
