@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -13,10 +14,14 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/client"
 )
 
 const (
@@ -177,4 +182,37 @@ func TestStageThatFitsNoNodeIsRefused(t *testing.T) {
 	const pipeline = "name: large\nstages:\n  - {name: run, command: [./run], artifacts: [%s]}\n"
 	path := c.writeFile("large.yaml", fmt.Sprintf(pipeline, "{path: ./first}, {path: ./second}"))
 	c.requireFailure(`TOO_LARGE.*stage "run": its artifacts need 2\.\d GiB.*disk-limit.*2\.0 GiB`, "", "pipeline", "submit", path)
+}
+
+func TestUploadResumesAfterTheLossOfItsNode(t *testing.T) {
+	t.Parallel()
+	const sizeBytes = 40_000_000
+	c := startCluster(t, 5)
+	config, err := client.LoadConfig(c.getPath("client.yaml"))
+	require.NoError(t, err)
+	uploadFile := func(sizeBytes int64, onProgress func(client.UploadProgress)) {
+		connection, err := client.New(config)
+		require.NoError(t, err)
+		defer connection.Close()
+		writeRandomFile(t, c.getPath("model"), sizeBytes, 1)
+		artifact, err := client.OpenArtifact(c.getPath("model"))
+		require.NoError(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+		defer cancel()
+		require.NoError(t, connection.UploadChunks(ctx, artifact, client.UploadOptions{Pipeline: "survey", OnProgress: onProgress}))
+	}
+	countCopies := func(node devNode) int { return strings.Count(c.readFile(node.Name+".log"), "artifact stored") }
+	uploadFile(10, nil)
+	holder := c.nodes[slices.IndexFunc(c.nodes, func(node devNode) bool { return countCopies(node) > 0 })]
+
+	config.Addresses = []string{holder.APIAddress}
+	killHolder, last := sync.OnceValue(func() error { return syscall.Kill(holder.PID, syscall.SIGKILL) }), client.UploadProgress{}
+	uploadFile(sizeBytes, func(progress client.UploadProgress) {
+		if last = progress; progress.SentBytes > sizeBytes*3/4 {
+			assert.NoError(t, killHolder())
+		}
+	})
+	require.True(t, last.IsStored)
+	require.Less(t, last.SentBytes, int64(sizeBytes*3/2))
+	require.Equal(t, 1, countCopies(holder))
 }

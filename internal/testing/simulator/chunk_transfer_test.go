@@ -192,3 +192,18 @@ func TestMoveWaitsUntilItsTargetHasTheArtifacts(t *testing.T) {
 	require.NoError(t, moveTask(time.Minute))
 	require.True(t, c.hasTree(withoutCopy[0], tree))
 }
+
+func TestNodesForwardASmallTreeToEachOther(t *testing.T) {
+	t.Parallel()
+	const nodeCount, sizeBytes = 32, 100_000
+	c := startTreeCluster(t, simulator.Options{Seed: 8, NodeCount: nodeCount})
+	first, second := c.buildTree(drawContent(1, sizeBytes)), c.buildTree(drawContent(2, sizeBytes))
+	c.uploadTree("n1", first)
+	c.deployTree(nodeCount, first)
+	c.waitUntilDistributed(first, time.Minute)
+	c.resetByteCounts()
+	c.uploadTree("n1", second, &furrowv1.ArtifactUse{Stage: "run"})
+	withCopy, _ := c.listTreeCopies(second)
+	require.Len(t, withCopy, nodeCount)
+	require.Less(t, slices.Max(slices.Collect(maps.Values(c.sentBytes))), sizeBytes*nodeCount/2, "%v", c.sentBytes)
+}

@@ -25,8 +25,6 @@ const (
 	backgroundSkipCount = 15
 	// A node that has failed maxFailureCount downloads is replaced.
 	maxFailureCount = 3
-	// maxPredecessorCount recipients are named in an offer, in case some are silent.
-	maxPredecessorCount = 2
 	// A tree that takes the link longer than maxEagerRepairTime waits repairDelay for a failed holder to return, if enough
 	// other nodes have it. Most return sooner.
 	maxEagerRepairTime = 3 * time.Second
@@ -148,8 +146,9 @@ func (r *replication) sendOffers() {
 		return !peer.isExcluded() && !slices.Contains(recipients, member)
 	})
 	recipients = slices.DeleteFunc(recipients, func(member ident.Member) bool { return !r.isUnconfirmed(member) })
+	names := listNames(recipients)
 	for index, recipient := range recipients {
-		r.sendOffer(recipient, recipients[max(0, index-maxPredecessorCount):index])
+		r.sendOffer(recipient, names[:index])
 		r.scheduleOffers()
 	}
 	if !slices.ContainsFunc(r.holders, r.isUnconfirmed) {
@@ -180,7 +179,7 @@ func (r *replication) isRepairDeferred() bool {
 	return len(copies) >= holderCount
 }
 
-func (r *replication) sendOffer(recipient ident.Member, predecessors []ident.Member) {
+func (r *replication) sendOffer(recipient ident.Member, earlierNames []string) {
 	s, peer := r.service, r.peers[recipient]
 	if peer.skipCount > 0 {
 		peer.skipCount--
@@ -190,8 +189,8 @@ func (r *replication) sendOffer(recipient ident.Member, predecessors []ident.Mem
 		}
 		offer := &artifactpb.Envelope{Hash: r.hash, Body: &artifactpb.Envelope_OfferedBytes{OfferedBytes: r.sizeBytes}}
 		if chunktree.IsID(r.hash) {
-			offer.Holders, offer.Predecessors = listNames(r.holders), listNames(predecessors)
-			slices.Reverse(offer.Predecessors)
+			offer.Holders = listNames(r.holders)
+			offer.Predecessors, offer.Parent = selectForwarders(earlierNames)
 		}
 		// A copy would only queue behind the last offer. The held bytes may be those of other messages, so every fourth is sent.
 		if peer.intervalCount++; peer.intervalCount%4 == 1 || !s.env.Network.MeasureDelivery(recipient.Name).IsHolding(platform.ClassData) {

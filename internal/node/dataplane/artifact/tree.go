@@ -8,14 +8,31 @@ import (
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/chunktree"
 	"furrow.example/furrow/internal/model/ident"
-	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/artifact/artifactpb"
 	"furrow.example/furrow/internal/node/dataplane/chunkstore"
 	"furrow.example/furrow/internal/platform"
 )
 
-// maxQueriedOfferers leaves most of a search's first batch to the holders and the predecessors.
-const maxQueriedOfferers = 2
+const (
+	// maxQueriedOfferers leaves most of a search's first batch to the holders and the predecessors.
+	maxQueriedOfferers = 2
+	// A node has maxPredecessorCount predecessors, in case one is silent.
+	maxPredecessorCount = 2
+	// The first rootCount nodes have no parent, and each parent has childCount children.
+	rootCount  = 8
+	childCount = 4
+)
+
+// selectForwarders returns the nodes that forward chunks to the one that follows earlierNames: in a chain, the closest first,
+// and in a tree.
+func selectForwarders(earlierNames []string) (predecessors []string, parent string) {
+	predecessors = slices.Clone(earlierNames[max(0, len(earlierNames)-maxPredecessorCount):])
+	slices.Reverse(predecessors)
+	if len(earlierNames) >= rootCount {
+		parent = earlierNames[(len(earlierNames)-rootCount)/childCount]
+	}
+	return predecessors, parent
+}
 
 // treeDownload is a running download of the chunk store, with those who wait for it.
 type treeDownload struct {
@@ -207,17 +224,22 @@ func (s *Service) handleTreeOffer(from string, root chunktree.Hash, offer *artif
 func (s *Service) listTreePeers(root chunktree.Hash) (peers []chunkstore.Peer) {
 	hash := root.FormatID()
 	running := s.treeDownloads[hash]
-	predecessors := running.offer.GetPredecessors()
+	predecessors, parent := running.offer.GetPredecessors(), running.offer.GetParent()
 	if running.offer == nil {
-		users := s.listUsers(hash)
-		index := slices.IndexFunc(users, func(node *controlstate.Node) bool { return node.Member.Name == s.env.Self.Name })
-		for ; index > 0 && len(predecessors) < maxPredecessorCount; index-- {
-			predecessors = append(predecessors, users[index-1].Member.Name)
+		var names []string
+		for _, user := range s.listUsers(hash) {
+			names = append(names, user.Member.Name)
 		}
+		predecessors, parent = selectForwarders(names[:max(0, slices.Index(names, s.env.Self.Name))])
+	}
+	if parent != "" {
+		predecessors = append(slices.Clip(predecessors), parent)
 	}
 	offerers := running.offerers[max(0, len(running.offerers)-maxQueriedOfferers):]
 	for _, name := range s.removeRepeatedPeers(slices.Concat(predecessors, offerers, running.offer.GetHolders(), s.listSources(hash))) {
-		peers = append(peers, chunkstore.Peer{Name: name, IsPredecessor: slices.Contains(predecessors, name), IsInSameZone: s.isInSameZone(name)})
+		peers = append(peers, chunkstore.Peer{
+			Name: name, IsPredecessor: slices.Contains(predecessors, name), IsParent: name == parent, IsInSameZone: s.isInSameZone(name),
+		})
 	}
 	return peers
 }

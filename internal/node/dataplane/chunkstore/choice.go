@@ -64,7 +64,7 @@ func (s *search) isMuchFaster(other candidate) bool {
 }
 
 // sortCandidates puts first an idle source, and then a near one. Among those, a large download follows its predecessor: all
-// nodes that start at once would find the same complete source idle. A small one uses that, and the client comes last.
+// nodes that start at once would find the same complete source idle. A small one follows its parent, or else uses that source.
 func (s *search) sortCandidates(candidates []candidate) {
 	nearestTime := platform.MaxIdleTime
 	for _, c := range candidates {
@@ -76,7 +76,10 @@ func (s *search) sortCandidates(candidates []candidate) {
 		roundTripTime, receiverCount := s.env.Network.RoundTripTime(c.Name), int(c.GetReceiverCount())
 		isFar, isFeed := roundTripTime > farFactor*nearestTime+farMargin, c.GetAvailability() == chunkstorepb.Availability_AVAILABILITY_FEED
 		if !s.isLarge() {
-			return []int{countTrue(isFeed) + 2*countTrue(c.isDownloading()), countTrue(isFar), countTrue(!c.IsInSameZone), receiverCount, int(roundTripTime.Milliseconds())}
+			return []int{
+				countTrue(!c.IsParent || !c.isDownloading()), countTrue(c.isDownloading()), countTrue(isFeed), countTrue(isFar),
+				countTrue(!c.IsInSameZone), receiverCount, int(roundTripTime.Milliseconds()),
+			}
 		}
 		order := int(roundTripTime.Milliseconds())
 		if c.isDownloading() {

@@ -34,7 +34,9 @@ type Peer struct {
 	Name string
 	// IsPredecessor allows a download to wait for chunks that the peer has yet to receive. That must not form a cycle.
 	IsPredecessor bool
-	IsInSameZone  bool
+	// IsParent marks the predecessor that a small download prefers, because a chain would delay that more than a wide tree.
+	IsParent     bool
+	IsInSameZone bool
 }
 
 // Config connects a Store to its user.

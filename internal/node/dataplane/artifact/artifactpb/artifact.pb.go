@@ -97,6 +97,8 @@ type Envelope struct {
 	// receiver, the closest first.
 	Holders      []string `protobuf:"bytes,200,rep,name=holders,proto3" json:"holders,omitempty"`
 	Predecessors []string `protobuf:"bytes,204,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
+	// The recipient that forwards the chunks instead if they are few, or "".
+	Parent string `protobuf:"bytes,205,opt,name=parent,proto3" json:"parent,omitempty"`
 	// With STATUS_DOWNLOADING of a tree: what the sender lacks, before compression. It is absent until that is known.
 	MissingBytes *int64 `protobuf:"varint,201,opt,name=missing_bytes,json=missingBytes,proto3,oneof" json:"missing_bytes,omitempty"`
 	// With STATUS_STORED of a tree: its estimated size in the store, and its size as files.
@@ -216,6 +218,13 @@ func (x *Envelope) GetPredecessors() []string {
 		return x.Predecessors
 	}
 	return nil
+}
+
+func (x *Envelope) GetParent() string {
+	if x != nil {
+		return x.Parent
+	}
+	return ""
 }
 
 func (x *Envelope) GetMissingBytes() int64 {
@@ -412,7 +421,7 @@ var File_furrow_artifact_v1_artifact_proto protoreflect.FileDescriptor
 
 const file_furrow_artifact_v1_artifact_proto_rawDesc = "" +
 	"\n" +
-	"!furrow/artifact/v1/artifact.proto\x12\x12furrow.artifact.v1\"\xe9\x03\n" +
+	"!furrow/artifact/v1/artifact.proto\x12\x12furrow.artifact.v1\"\x82\x04\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\tR\x04hash\x12\x16\n" +
 	"\x05query\x18\x02 \x01(\bH\x00R\x05query\x12)\n" +
@@ -422,7 +431,8 @@ const file_furrow_artifact_v1_artifact_proto_rawDesc = "" +
 	"\rchunk_request\x18\x06 \x01(\x04H\x00R\fchunkRequest\x121\n" +
 	"\x05chunk\x18\a \x01(\v2\x19.furrow.artifact.v1.ChunkH\x00R\x05chunk\x12\x19\n" +
 	"\aholders\x18\xc8\x01 \x03(\tR\aholders\x12#\n" +
-	"\fpredecessors\x18\xcc\x01 \x03(\tR\fpredecessors\x12)\n" +
+	"\fpredecessors\x18\xcc\x01 \x03(\tR\fpredecessors\x12\x17\n" +
+	"\x06parent\x18\xcd\x01 \x01(\tR\x06parent\x12)\n" +
 	"\rmissing_bytes\x18\xc9\x01 \x01(\x03H\x01R\fmissingBytes\x88\x01\x01\x12\"\n" +
 	"\fstored_bytes\x18\xca\x01 \x01(\x03R\vstoredBytes\x12&\n" +
 	"\x0eunpacked_bytes\x18\xcb\x01 \x01(\x03R\runpackedBytesB\x06\n" +
