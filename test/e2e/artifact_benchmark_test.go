@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"furrow.example/furrow/client"
+	"furrow.example/furrow/internal/testing/testbed/radio"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
@@ -201,16 +202,21 @@ func writeEnvironment(b *testing.B, directory string, fileCount int) {
 	}
 }
 
-// BenchmarkArtifactOnLoopback deploys data of several shapes to one task on three node processes, and then a one-line change
+// BenchmarkArtifactShapes deploys data of several shapes to one task on three node processes, and then a one-line change
 // beside it. The largest needs 30 GB of disk space. Use -benchtime 1x.
-func BenchmarkArtifactOnLoopback(b *testing.B) {
+func BenchmarkArtifactShapes(b *testing.B) {
 	for _, shape := range []struct {
-		name      string
-		sizeBytes int64
-		fileCount int
-	}{{name: "10kB", sizeBytes: 10_000}, {name: "10000files", fileCount: 10_000}, {name: "1GiB", sizeBytes: 1 << 30}, {name: "4GiB", sizeBytes: 4 << 30}} {
+		name       string
+		sizeBytes  int64
+		fileCount  int
+		conditions *radio.Conditions
+	}{
+		{name: "radio/10kB", sizeBytes: 10_000, conditions: &fieldConditions}, {name: "radio/10000files", fileCount: 10_000, conditions: &fieldConditions},
+		{name: "loopback/10kB", sizeBytes: 10_000}, {name: "loopback/10000files", fileCount: 10_000},
+		{name: "loopback/1GiB", sizeBytes: 1 << 30}, {name: "loopback/4GiB", sizeBytes: 4 << 30},
+	} {
 		b.Run(shape.name, func(b *testing.B) {
-			d := &deployment{processCluster: startProcessCluster(b, 3, nil), directory: b.TempDir(), parallelism: 1}
+			d := &deployment{processCluster: startProcessCluster(b, 3, shape.conditions), directory: b.TempDir(), parallelism: 1}
 			if shape.fileCount > 0 {
 				writeEnvironment(b, d.getDataPath(), shape.fileCount)
 			} else {

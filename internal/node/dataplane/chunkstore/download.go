@@ -229,7 +229,7 @@ func (d *download) findRequest(hash chunktree.Hash) int {
 // sendRequests sends the selected ones of requests to the current source. They queue behind the node's own data, so a link
 // that is behind slows the download.
 func (d *download) sendRequests(requests []pendingRequest, isSelected func(pendingRequest) bool) {
-	message := &chunkstorepb.Request{MayWait: d.search.mayWait}
+	message := &chunkstorepb.Request{MayWait: d.search.mayWait, IsLarge: d.isLarge()}
 	for index, request := range requests {
 		if isSelected(request) {
 			requests[index].source, message.Hashes = d.search.source, append(message.Hashes, request.Hash[:])

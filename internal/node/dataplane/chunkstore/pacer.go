@@ -9,9 +9,9 @@ const (
 	pacerGain        = 0.1
 	minPacerInterval = 250 * time.Millisecond
 	// These bound the rate, relative to the recent peak. The minimum limits the cost of a delay that the chunks have not caused.
-	minPeakFraction = 0.6
+	minPeakFraction = 0.7
 	maxPeakFraction = 1.1
-	peakDecayFactor = 0.99
+	peakDecayFactor = 0.97
 	// maxPacerCredit makes up for late timers.
 	maxPacerCredit = 5 * time.Millisecond
 )
@@ -47,7 +47,10 @@ func (p *pacer) recordChunk(now, roundTripTime time.Duration, byteCount int) {
 
 func (p *pacer) adjustRate(sentBytesPerSecond float64, delay time.Duration) {
 	targetDelay := max(minTargetDelay, p.minRoundTripTime/2)
-	p.peakBytesPerSecond = max(p.peakBytesPerSecond*peakDecayFactor, sentBytesPerSecond)
+	if sentBytesPerSecond < (1-pacerGain)*p.bytesPerSecond { // The link or the source is the limit, and not the pacer.
+		p.peakBytesPerSecond *= peakDecayFactor
+	}
+	p.peakBytesPerSecond = max(p.peakBytesPerSecond, sentBytesPerSecond)
 	if p.bytesPerSecond == 0 && delay > targetDelay {
 		p.bytesPerSecond = sentBytesPerSecond
 	}

@@ -35,5 +35,5 @@ func TestPacerDrainsTheQueueAndKeepsTheLinkBusy(t *testing.T) {
 func TestPacerDoesNotStarveBehindTheDelayOfOtherTraffic(t *testing.T) {
 	t.Parallel()
 	utilization, _ := runPacer(90*time.Millisecond, 100*time.Millisecond)
-	require.Greater(t, utilization, 0.2)
+	require.Greater(t, utilization, 0.5)
 }

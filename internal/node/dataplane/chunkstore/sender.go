@@ -29,9 +29,10 @@ type sender struct {
 
 // receiver holds the unanswered requests of one node for one tree.
 type receiver struct {
-	name    string
-	root    chunktree.Hash
-	mayWait bool
+	name string
+	root chunktree.Hash
+	// mayWait and isLarge are those of the last request.
+	mayWait, isLarge bool
 	// The chunks in waiting have yet to arrive at this node. Its download has taken over the first demandCount.
 	ready, waiting []chunktree.Hash
 	demandCount    int
@@ -52,7 +53,7 @@ func (s *sender) describeSource(to string, root chunktree.Hash) *chunkstorepb.An
 	s.removeIdleReceivers()
 	others := map[string]bool{}
 	for _, current := range s.receivers {
-		if current.name != to && current.name != s.env.Self.Name {
+		if current.isLarge && current.name != to && current.name != s.env.Self.Name {
 			others[current.name] = true
 		}
 	}
@@ -98,7 +99,7 @@ func (s *sender) handleRequest(from string, root chunktree.Hash, request *chunks
 		index, s.receivers = len(s.receivers), append(s.receivers, &receiver{name: from, root: root})
 	}
 	r := s.receivers[index]
-	r.mayWait, r.activityTime = request.GetMayWait(), s.env.Clock.Now()
+	r.mayWait, r.isLarge, r.activityTime = request.GetMayWait(), request.GetIsLarge(), s.env.Clock.Now()
 	var hashes []chunktree.Hash
 	for _, encoded := range request.GetHashes() {
 		hash, isValid := chunktree.ParseHash(encoded)

@@ -244,7 +244,7 @@ func (*Envelope_Chunk) isEnvelope_Body() {}
 type Answer struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Availability Availability           `protobuf:"varint,1,opt,name=availability,proto3,enum=furrow.chunkstore.v1.Availability" json:"availability,omitempty"`
-	// The number of other nodes that download any tree from the sender.
+	// The number of other nodes with a large download of any tree from the sender.
 	ReceiverCount uint32 `protobuf:"varint,2,opt,name=receiver_count,json=receiverCount,proto3" json:"receiver_count,omitempty"`
 	// The rate that the receiver can expect.
 	BytesPerSecond int64 `protobuf:"varint,3,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
@@ -326,7 +326,9 @@ type Request struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Hashes [][]byte               `protobuf:"bytes,1,rep,name=hashes,proto3" json:"hashes,omitempty"`
 	// A node that is downloading the tree holds the request for a missing chunk, instead of refusing it.
-	MayWait       bool `protobuf:"varint,2,opt,name=may_wait,json=mayWait,proto3" json:"may_wait,omitempty"`
+	MayWait bool `protobuf:"varint,2,opt,name=may_wait,json=mayWait,proto3" json:"may_wait,omitempty"`
+	// The download will occupy the receiver's link for a while.
+	IsLarge       bool `protobuf:"varint,3,opt,name=is_large,json=isLarge,proto3" json:"is_large,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -375,6 +377,13 @@ func (x *Request) GetMayWait() bool {
 	return false
 }
 
+func (x *Request) GetIsLarge() bool {
+	if x != nil {
+		return x.IsLarge
+	}
+	return false
+}
+
 var File_furrow_chunkstore_v1_chunkstore_proto protoreflect.FileDescriptor
 
 const file_furrow_chunkstore_v1_chunkstore_proto_rawDesc = "" +
@@ -395,10 +404,11 @@ const file_furrow_chunkstore_v1_chunkstore_proto_rawDesc = "" +
 	"\x10bytes_per_second\x18\x03 \x01(\x03R\x0ebytesPerSecond\x12\x1d\n" +
 	"\n" +
 	"is_sending\x18\x04 \x01(\bR\tisSending\x12!\n" +
-	"\fstored_bytes\x18\x05 \x01(\x03R\vstoredBytes\"<\n" +
+	"\fstored_bytes\x18\x05 \x01(\x03R\vstoredBytes\"W\n" +
 	"\aRequest\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\fR\x06hashes\x12\x19\n" +
-	"\bmay_wait\x18\x02 \x01(\bR\amayWait*\x8f\x01\n" +
+	"\bmay_wait\x18\x02 \x01(\bR\amayWait\x12\x19\n" +
+	"\bis_large\x18\x03 \x01(\bR\aisLarge*\x8f\x01\n" +
 	"\fAvailability\x12\x15\n" +
 	"\x11AVAILABILITY_NONE\x10\x00\x12\x18\n" +
 	"\x14AVAILABILITY_PARTIAL\x10\x01\x12\x1c\n" +
