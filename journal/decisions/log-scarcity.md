@@ -73,8 +73,22 @@ of 2.75 and 2.96 s. Waiting is slightly slower, and much cheaper. With one hung 
 **All CPUs at 0.6:** 24 nodes. The first commit raised the results from 80 to 114 a second, and cut the changes of followers from 68 to 7 (one seed). On the final code, which
 delivers 146, switching all of it off gives 143. Other changes, probably to the detector and the degradation monitor, now prevent the timeouts that it answers.
 
-**Reads of deleted pipelines:** with the collector's reads batched, `narrowband` still made 436 consensus reads in 84 s. Without those of the suspensions, another seed made 258,
-about as many as its clients opened streams.
+**Reads of deleted pipelines:** with the collector's reads batched, `narrowband` still made 436 consensus reads in 84 s. Without those of the suspensions, another seed made 258.
+
+## Real processes
+
+Single runs on a shared 32-core host, shortly before the last fixes. Failover and latency are p50 / p99.
+
+| Scenario, seed | Code | Failover, s | Latency, s | Other |
+| --- | --- | --- | --- | --- |
+| `narrowband`, 12 | New | 3.4 / 7.5 | 1.2 / 6.2 | Amplification 18.2; 111 packets per node and second |
+| `narrowband`, 13 | New | 3.3 / 6.4 | 1.2 / 7.8 | Amplification 18.8 |
+| `overload` for 165 s | New | | | `goodput_ratio` 0.96, 0.50 with all CPUs limited, and 1.34; no false failover |
+| `field_small` for 80 s, 3 | `bbb3013`; new | 0.60 / 0.93; 0.61 / 1.01 | 0.58 / 1.12; 0.58 / 1.10 | Repair p99 6.3; 6.1 s |
+| The same, 2, where four of 12 masts are absent | `bbb3013`; new, two runs | 0.65 / 3.7; 0.66 / 5.2 and 0.65 / 2.0 | 0.64 / 3.4; 0.64 / 4.5 in both | Repair p99 11.2; 11.2 and 11.8 s |
+
+With about 30 samples, the failover p99 of `narrowband` is its slowest one. In the traced ones, the verdict came at 2.4 to 2.7 s, and most logs were open 0.3 to 0.9 s later. The rest was a fade or
+a second fault of a neighbor, or, as far as the logs show, the wait for the next output of a partition with about one input a second.
 
 ## What a small step costs
 
@@ -92,14 +106,14 @@ and empty writes are 0.7 a second. Probes of idle subscriptions and polls of gat
 
 - **Deadlines from an inflated measurement.** Five seeds of a run of 2,000 for each kind of trial failed on liveness, with one cause. During faults, T rose to 3 s or more and the round trip to about 10 s, and a
   deadline that was computed then lasted for a minute after they had ended. In one, the delay after a mass failure held back a witness replacement for 13 s, and two more lost disks
-  blocked the task for good. Long waits now store their start, retries limit the round trip, and that delay no longer applies to required replacements.
+  blocked the task for good. A second run found one more, in which T itself had been 5 s. Long waits now store their start or are computed again, retries limit the round trip, and that delay no longer applies to required replacements.
 - Counting a witness's reply to a manifest as an answer to a probe saved few probes, and let a planned change choose a node that had just become unreachable.
 - Delaying optional witness replacements does not make them fewer under steady churn: 2,274 against 2,265 with one restart every 4 s among 60 nodes. It only moves them out of the failover.
-- New seeds found two older bugs. A write that a forwarder lost reached the other follower only after 4 s, and a former follower that had been written to kept its entries until the next manifest.
+- New seeds found three older bugs. A full disk kept a node from becoming a follower for 30 s after it had space again, because nobody asked it. A write that a forwarder lost reached the other follower only after 4 s, and a former follower that had been written to kept its entries until the next manifest.
 
 ## Open
 
-- Each new stream of a client seems to cost one consensus read, and half of them on `narrowband` follow a brief detachment of a node.
+- `narrowband` still made three consensus reads a second. Their callers were not counted apart.
 - A follower that gets only forwarded writes does not learn that the owner's window is full until the log has a backlog, so it still prefetches at a suspicion.
 - Only the uplink's rate is measured, and it stands for the downlink's too.
 - Without a quorum, replicas poll owners once per follower timeout even while they are behind.

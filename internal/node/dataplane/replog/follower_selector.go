@@ -197,7 +197,7 @@ func (s *followerSelector) choosePlannedFollowers(current []*follower, isUnderRe
 		isExcluded := !s.allowsPlannedCopy(current, candidate.Name)
 		if isExcluded && s.detector.Health(candidate.Name) != detector.Failed {
 			s.reviewAlarm.FireWithin(reviewRetryDelay)
-			s.peers.sendPaddedProbe(candidate.Name)
+			s.recheckCandidate(current, candidate.Name)
 		}
 		return isExcluded
 	})
@@ -212,7 +212,9 @@ func (s *followerSelector) choosePlannedFollowers(current []*follower, isUnderRe
 			return !isPreferred(f) && (!keepsCompleteCopies || s.content.lacksClosedEntries(f) && mayAbandonRepair)
 		})
 		switch {
-		case position < 0 || findByName(chosen, candidate.Name) != nil:
+		case findByName(chosen, candidate.Name) != nil:
+		case position < 0:
+			s.reviewAlarm.FireWithin(reviewRetryDelay) // A manifest that is not durable yet requests no review when it is.
 		case s.prepareChange(current, candidate, mayProbe):
 			chosen[position] = s.addFollower(candidate)
 		default:
@@ -223,6 +225,18 @@ func (s *followerSelector) choosePlannedFollowers(current []*follower, isUnderRe
 		s.deferralTime = 0
 	}
 	return chosen
+}
+
+// recheckCandidate asks an excluded node whether its link or its disk has recovered. It may have no other reason to send anything.
+func (s *followerSelector) recheckCandidate(current []*follower, name string) {
+	if s.env.Budget.IsBehind() {
+		return
+	}
+	s.peers.sendPaddedProbe(name)
+	if observed := s.peers.get(name); s.env.Clock.Now()-max(observed.usageTime, observed.probeTime) >= reviewRetryDelay &&
+		!s.disks.fitsCopy(observed.usage, s.getCopyPurpose(current)) {
+		s.peers.sendProbe(name)
+	}
 }
 
 // prepareChange reports whether a planned change may make candidate a follower now, and otherwise works towards that.

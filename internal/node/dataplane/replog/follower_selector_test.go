@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
 	"furrow.example/furrow/internal/platform/sim"
 )
 
@@ -30,4 +32,28 @@ func TestFollowerThatAnsweredOnlyProbesReturnsWhenLargeMessagesArrive(t *testing
 
 	c.Intercept = nil
 	c.waitUntil((requiredPaddedProbeCount+1)*reviewRetryDelay, "the standby follows again", func() bool { return slices.Contains(owner.listReplicas(), "n1") })
+}
+
+func TestReviewDuringAManifestWriteIsRepeated(t *testing.T) {
+	t.Parallel()
+	c, owner := startLog(t, 8, 1)
+	c.RunFor(2 * time.Second)
+	standby := c.listOtherNodes(owner.listReplicas()...)[0]
+	c.interceptMessages(func(_ sim.Packet, message *replogpb.Message) bool { return message.GetStoreManifestReply() == nil })
+	owner.log.publishManifest(owner.log.layout)
+	c.apply(controlstate.SetStandby{Task: owner.history.task, Epoch: owner.log.epoch, Standby: standby})
+	c.RunFor(2 * reviewDelay)
+	c.Intercept = nil
+	c.waitUntil(reviewRetryDelay+time.Second, "the standby follows", func() bool { return slices.Contains(owner.listReplicas(), standby) })
+}
+
+func TestStandbyWhoseDiskWasFullIsAskedAgain(t *testing.T) {
+	t.Parallel()
+	c, owner := startLog(t, 8, 1)
+	c.RunFor(2 * time.Second)
+	standby := c.listOtherNodes(owner.listReplicas()...)[0]
+	observed := owner.log.peers.getOrCreate(standby)
+	observed.usage.UsedBytes, observed.usageTime = observed.usage.CapacityBytes, c.Now()
+	c.apply(controlstate.SetStandby{Task: owner.history.task, Epoch: owner.log.epoch, Standby: standby})
+	c.waitUntil(observationLifetime/2, "the standby follows", func() bool { return slices.Contains(owner.listReplicas(), standby) })
 }

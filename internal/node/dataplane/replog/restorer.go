@@ -3,6 +3,7 @@ package replog
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/replog/manifest"
@@ -17,6 +18,11 @@ const (
 	// damageReportLifetime is how many intervals between the reads of a restorer an owner counts its replica as damaged.
 	damageReportLifetime = 3
 )
+
+// computeRestoreInterval separates the reads of a restorer that no node has answered.
+func computeRestoreInterval(env platform.Env) time.Duration {
+	return min(computeRetryDelay(env, 1), maxTransferAllowance)
+}
 
 // restorer replaces the damaged entries of this node's replicas with copies from other nodes. Epoch and index name the
 // content of an entry, so any node can be the source, and neither an owner nor a quorum is needed.
@@ -60,7 +66,7 @@ func (r *restorer) requestEntries() {
 		for _, source := range r.listSources(task, local, extent.First) {
 			r.sendRead(source, task, extent)
 		}
-		r.alarm.FireWithin(computeRetryDelay(r.env, 1))
+		r.alarm.FireWithin(computeRestoreInterval(r.env))
 	}
 }
 
@@ -161,7 +167,7 @@ func (l *Log) noteDamageReport(from string, read *replogpb.Read) {
 	if epoch, _ := l.layout.FindRun(read.FirstIndex); epoch != read.EntryEpoch {
 		return
 	}
-	l.damageReportDeadline = l.env.Clock.Now() + damageReportLifetime*computeRetryDelay(l.env, 1)
+	l.damageReportDeadline = l.env.Clock.Now() + damageReportLifetime*computeRestoreInterval(l.env)
 	// A restored entry causes no acknowledgement, but a repeated write does.
 	if f := l.findFollower(from); f != nil && l.layout.FindMissing(f.held, read.FirstIndex) <= read.LastIndex {
 		f.rewindTail()

@@ -27,11 +27,17 @@ func (r *retry) isOverdue() bool { return r.attemptCount > overdueAttemptCount }
 
 // startAttempt reports whether the next attempt of request is due, and if so counts it. Its backoff starts once it is overdue.
 func (s *session) startAttempt(request *retry) bool {
-	if !s.hasPassed(request.deadline) {
-		return false
+	// The time scale falls again after an overload, so a long delay is computed anew from time to time.
+	now := s.env.Clock.Now()
+	if request.deadline > now+maxTransferAllowance {
+		request.deadline = min(request.deadline, now+computeRetryDelay(s.env, max(0, request.attemptCount-overdueAttemptCount)))
 	}
-	s.recordAttempt(request, computeRetryDelay(s.env, max(0, request.attemptCount+1-overdueAttemptCount)))
-	return true
+	isDue := s.hasPassed(request.deadline)
+	if isDue {
+		s.recordAttempt(request, computeRetryDelay(s.env, max(0, request.attemptCount+1-overdueAttemptCount)))
+	}
+	s.alarm.FireWithin(min(request.deadline-now, maxTransferAllowance))
+	return isDue
 }
 
 func (s *session) recordAttempt(request *retry, timeout time.Duration) {

@@ -313,3 +313,22 @@ func TestWitnessChangeFollowsAFallOfTheTimeScale(t *testing.T) {
 	c.RunFor(reviewRetryDelay + time.Second)
 	require.NotContains(t, owner.history.getRecord().Witnesses.Members, victims[0])
 }
+
+func TestRetriesAndDamageReportsFollowAFallOfTheTimeScale(t *testing.T) {
+	t.Parallel()
+	c, owner := startLog(t, 8, 1)
+	c.RunFor(time.Second)
+	network := c.nodes["n0"].env.Network
+	network.SetTimeScale(timescale.New(timescale.MaxTimeout))
+	c.interceptMessages(func(_ sim.Packet, message *replogpb.Message) bool { return message.GetStoreManifestReply() == nil })
+	owner.log.publishManifest(owner.log.layout)
+	owner.log.scheduleAdvance()
+	c.waitUntil(time.Minute, "the delay is the longest", func() bool { return owner.log.witnesses.current.request.attemptCount > overdueAttemptCount+1 })
+	owner.log.noteDamageReport("n1", &replogpb.Read{EntryEpoch: owner.log.epoch, FirstIndex: 1, LastIndex: 1})
+	c.RunFor(time.Second)
+
+	c.Intercept = nil
+	network.SetTimeScale(timescale.Scale{})
+	c.waitUntil(2*maxTransferAllowance, "the manifest is durable", owner.log.witnesses.isLatestDurable)
+	c.waitUntil(2*maxTransferAllowance, "the damage report expires", func() bool { return !owner.log.hasDamagedReplica() })
+}
