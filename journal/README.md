@@ -7,6 +7,9 @@ bug, named by its id where it has one. [Open leads](open-leads.md) are suspicion
 
 - [Draining a backlog on full links](decisions/backlog-drain.md)
 - [Clients on narrow, fading and reordering radios](decisions/client-scarcity.md)
+- [One time scale, and learning the length of fades](decisions/time-scale.md)
+- [When a link of a mesh fails](decisions/route-failures.md)
+- [The control plane on scarce CPUs and stalling disks](decisions/control-plane-scarcity.md)
 - [Logs, deliveries and gateways under scarcity](decisions/log-scarcity.md)
 - [A fleet that is short of CPU](decisions/cpu-overload.md)
 - [Degraded nodes](decisions/degraded-nodes.md)
