@@ -10,6 +10,7 @@ import (
 
 	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/platform"
@@ -124,7 +125,12 @@ func TestFatalFactoryEndsNoNodeFromTheThirdOwnerOn(t *testing.T) {
 			return executor.IsolatingLauncher{Launcher: crashing, Isolated: launcher, Handlers: []string{"number"}}
 		}}
 		f = startFixture(t, options, settings)
-		f.updateChain(1, settings+", config: {interval: zero}")
+		file, err := spec.Parse([]byte(formatChain(settings + ", config: {interval: zero}")))
+		require.NoError(t, err)
+		// The update ends nodes, possibly the one that would report its result.
+		update := controlstate.UpdatePipeline{ID: f.pipeline.ID, Revision: 1, Spec: file.Pipeline}
+		f.DrawActiveNode().Control.Submit(0, []controlstate.Operation{update}, 5*time.Second, func([]error, error) {})
+		f.waitUntil("the update has crashed a node", func() bool { return len(crashEpochs) > 0 })
 		f.World.RunFor(20 * time.Second)
 		for _, host := range crashedHosts { // They may include all replicas.
 			host.Start()
