@@ -14,3 +14,6 @@
 **Repeated pauses.** The next instance grew its batches again during small steps. A model developer reproduced that lead in the simulator: a backlog of four rounds of 100 small and 24 large
 outputs paused 13 times. For a minute after a discard, batches are now sized as if each step were as large as the largest discarded one, and that backlog pauses once
 (`TestNextInstanceRemembersTheStepsThatDidNotFit`). The limit expires because small batches are slow for a task with a slow checksum.
+
+**Behind a timer.** A random trial found that a keyed task with an expired timer never reached that discard. The timer had priority, the batch returned to the queue without limiting
+the next one, and so formed again every 10 s. A requeued batch now sets the same limit (`TestBatchThatATimerHasPrecededRunsInSmallerOnes`).

@@ -92,6 +92,21 @@ func TestBatchThatExceedsTheDiskRunsInSmallerOnes(t *testing.T) {
 	}
 }
 
+// The timer precedes the batch that does not fit, which then returns to the queue instead of being discarded.
+func TestBatchThatATimerHasPrecededRunsInSmallerOnes(t *testing.T) {
+	t.Parallel()
+	runOversizedBatches(t, task.KeyedFunc(func(context task.Context, entries task.Entries, message task.Message) error {
+		if message.Timer != "" || string(message.Payload) == "small" {
+			context.SetTimer("tick", 10*time.Millisecond)
+		}
+		if message.Timer != "" {
+			return nil
+		}
+		entries.Put("value", message.Payload)
+		return expandMessage(context, message)
+	}), 1, removeBatchLimit)
+}
+
 const timerDelay = time.Minute
 
 // startTimerStage runs a keyed stage. The payload "timer:NAME" sets that timer, and "expand" emits 4 MB. See also storeValue.

@@ -24,7 +24,7 @@ type Throttle struct {
 	expansion float64
 	// discardedBytes is the size of the next step, if it has run before and did not fit.
 	discardedBytes int64
-	// maxDiscardedBytes is the largest step of the last batch that was discarded with its instance, at discardTime.
+	// maxDiscardedBytes is the largest step of the last batch whose effects were discarded, at discardTime.
 	maxDiscardedBytes int64
 	discardTime       time.Duration
 	timerPriority     timerPriority

@@ -59,21 +59,25 @@ func (t *Throttle) StartBatch(batch *Batch) {
 
 // Decide reserves the space of batch if it can. hasKeyedTimer is as for SelectLimit.
 func (t *Throttle) Decide(batch *Batch, hasKeyedTimer func() bool) Decision {
-	now := t.Env.Clock.Now
 	switch {
 	case t.admitSteps(batch.inputBytes, batch.stepBytes):
 		return Append
-	case now() < batch.discardDeadline:
+	case t.Env.Clock.Now() < batch.discardDeadline:
 		return Wait
 	case batch.CanRequeue && t.prioritizeTimer(hasKeyedTimer):
-		t.discardedBytes = batch.firstStepBytes
+		t.limitNextBatches(batch)
 		return Requeue
 	case t.needsDiscard(batch):
 		t.Env.Logger.Warn("steps discarded for lack of disk space", "task", t.Env.ID.String(), "step_bytes", batch.stepBytes)
-		t.discardedBytes, t.maxDiscardedBytes, t.discardTime = batch.firstStepBytes, batch.maxStepBytes, now()
+		t.limitNextBatches(batch)
 		return Discard
 	}
 	return Wait
+}
+
+// limitNextBatches keeps the inputs of batch from forming an equal one when they run again.
+func (t *Throttle) limitNextBatches(batch *Batch) {
+	t.discardedBytes, t.maxDiscardedBytes, t.discardTime = batch.firstStepBytes, batch.maxStepBytes, t.Env.Clock.Now()
 }
 
 // needsDiscard reports whether the log has no more space to free, or needs a snapshot for that.
