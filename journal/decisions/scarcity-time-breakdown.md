@@ -68,3 +68,46 @@ In `mesh_faults`, 76 samples belong to the roams. They have only a `delivery`, a
 - **`scarce_cpu`: the CPUs are busy, and recovery adds to their work.** Consensus takes 1.1 s and the first commit 0.9 s at p50, where a round trip and an fsync take 0.06 s.
   Degradation moves 156 tasks, more than the failure did, between nodes that are all equally short.
 - **`disk_stalls`: nothing is saturated; nodes wait for each other.** Stalls of 1 s make nodes degraded, which moves 174 tasks, and the slowest result takes 25 s.
+
+## After: `narrowband` and `mesh_faults`
+
+One run each, of a build from just before `d540795a` with a census of packets, on the same VM. `narrowband` has seed 22, which was not used for tuning, and 3 cores.
+`mesh_faults` has its own seed, which was, and 12 cores.
+
+| | `narrowband` | `mesh_faults` |
+| --- | --- | --- |
+| Verdict; delivery complete after the load | Passes; 1.3 s | Passes; 0.7 s |
+| Failover p50 / p99; its limit | 3.8 / 10.1 s; 2.3 s | 1.4 / 2.7 s; 0.41 s |
+| Latency p50 / p99 | 1.4 / 10.0 s | 0.65 / 5.2 s; 2.5 / 7.2 s around the cut |
+| `goodput_ratio` of each fault | 0.92, 0.42, 0.45, 0.45 | 0.42, 0.70, 1.08 |
+| False failovers | 0 | 0 |
+| Moves: failure, degradation, rebalancing | 35, 4, 0 | 102, 0, 55 |
+| Amplification; packets per node and second | 21.6; 126 | 4.4; 509 |
+| Bytes: probes, retransmissions, handshakes; `log` | 5%, 6%, 4%; 25% | 2%, 3%, under 1%; 57% |
+| CPU: median, busiest node | 3%, 5% of a core | 7%, 9% |
+| Own link | 27%, 54% | 1%, 2% |
+| Cell; backhaul | | 57%, 59%; 47%, 72% |
+| Disk: an fsync in progress | 48%, 77% | 51%, 70% |
+| Wait for a core, p50 / p99 | 1 / 2 ms | 1 / 12 ms |
+
+| Phase ends, s: p50 / p90 / last | `narrowband` | `mesh_faults` |
+| --- | --- | --- |
+| suspicion | 1.6 / 1.8 / 1.8 (35) | 0.2 / 0.2 / 0.2 (102) |
+| verdict | 2.6 / 3.5 / 3.5 (35) | 0.5 / 0.5 / 0.5 (102) |
+| consensus | 3.4 / 3.8 / 5.6 (20) | 1.1 / 1.4 / 1.6 (73) |
+| notify | 3.3 / 3.9 / 5.4 (35) | 0.8 / 1.0 / 1.2 (102) |
+| restore | 5.4 / 8.7 / 8.7 (6) | (0) |
+| replay | 5.1 / 8.7 / 8.8 (12) | 0.7 / 2.0 / 2.0 (4) |
+| commit | 3.6 / 6.8 / 9.0 (35) | 1.3 / 2.0 / 2.5 (102) |
+| delivery | 3.8 / 7.6 / 10.1 (35) | 1.4 / 2.2 / 2.8 (121) |
+
+- **`narrowband`: nodes mostly wait.** Two thirds of a typical failover are the wait for the longest fade, and most of the rest is consensus. The four slowest, of 9 to 10 s,
+  are near other faults, and spend their time in restore, replay and delivery. Links are full only in bursts, when repairs follow a loss.
+  Of 114 to 129 packets a second, about 27 are the log's, 22 the clients' and the API's, 17 the control plane's, 15 the detector's, 13 bare acks, 7 probes and 5 disk marks.
+  The testbed's own submissions cause much of the control plane's.
+- Six more runs of `narrowband`, of this and a slightly earlier build, shared the three cores in threes, with a wait for a core of up to 60 ms at p99. Seeds 12 to 14 and 21 to 23
+  had failovers of 3.3 to 3.8 / 4.3 to 9.1 s, latencies of 1.5 to 2.1 / 6.4 to 9.6 s, and an amplification of 20.4 to 24.3. One had four false failovers at the same moment; that was not traced.
+- With 500 kbit/s and fades of up to 3 s, one such run passed, with a failover of 6.0 / 12.6 s, a latency of 4.7 / 19.5 s, and 8.3 s until the last delivery.
+- **`mesh_faults`: the backhaul is busy.** The busiest link is at 80 to 90% before the cut. In an earlier run, the busiest of the remaining ones stayed at 100% from the
+  convergence of the routes until long after the cut link had returned. Only placement can lower that. The cut's `goodput_ratio` went from 0.03 with the transport's
+  changes, through 0.18 with the detector's first wait for routes, to 0.42; false failovers from 98 through 9 to 0.

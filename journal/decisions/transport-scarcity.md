@@ -53,7 +53,7 @@ Tests in virtual time, which differ only in the transport:
 
 On real processes, 3 MB through a TUN relay took 8.1 s with reordering, and 8.5 and 9.0 s without; that includes the [client's change](client-scarcity.md).
 
-`narrowband`, seed 13, with everything but one change. One run each, so differences in latency below about 20% mean nothing.
+`narrowband`, seed 13, with everything but one change. One run each, three at a time on three cores, so differences in latency below about 20% mean nothing.
 
 | Without | Packets/s | Amplification | Queue overflows | Failover p50 / p99, s | Latency p50 / p99, s |
 | --- | --- | --- | --- | --- | --- |
@@ -63,6 +63,22 @@ On real processes, 3 MB through a TUN relay took 8.1 s with reordering, and 8.5 
 | The longer ack delay | 133 | 20.2 | 5,861 | 3.5 / 5.5 | 1.3 / 6.2 |
 
 No single omission brings the collapse back. Duplicates, dials and the relay were not removed one by one on real processes.
+
+Two changes of the log were removed in the same way, on seeds 12 to 14. Without its shorter checkpoint interval, latency was 1.4 to 1.5 / 6.2 to 7.0 s, against
+1.5 to 1.7 / 6.4 to 8.0 with it. Without its windows that follow the link, it was 1.6 to 1.8 / 6.4 to 10.7 s. Neither changed the amplification by more than the seeds do.
+
+## What it costs on fast links
+
+`bbb3013` against the whole product in the middle of these changes, as p50 / p99 in ms:
+
+| Scenario | Failover | Latency | Packets per node and second |
+| --- | --- | --- | --- |
+| `smoke`, medians of six seeds | 698 / 1,735 → 632 / 1,160 | 607 / 1,757 → 589 / 1,447 | 640 → 566 |
+| `field_small` for 60 s; one run, and two | 633 / 990 → 660 / 955, 662 / 889 | 626 / 1,386 → 630 / 1,641, 624 / 1,500 | 954 → 882, 880 |
+| `degraded_radio` with 19 nodes | 2,408 / 3,749 → 2,441 / 3,801 | 5,167 / 10,259 → 5,126 / 10,058 | 873 → 701 |
+
+The higher latency p99 of `field_small` was not traced. All of `degraded_radio`, for 75 s, had a failover of 2.0 / 3.6 s and a latency of 4.0 / 14.4 s, before the stricter
+evidence for a limit. `BenchmarkLoopbackRequest` takes 37 to 39 µs of CPU instead of 35 to 38.
 
 ## Why a link with 1% loss carried 15 of 20 Mbit/s
 
