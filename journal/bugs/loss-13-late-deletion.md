@@ -35,3 +35,7 @@ The pipeline's record of deletions could not decide this, because the node that 
 **Rejected.** A node could keep a scope with the QUIC connection, refuse once, and execute only a later repetition. That covers neither JSON nor acknowledgements.
 
 **Tests.** "repeated deletion without a scope" in `TestClients`, and `TestAcknowledgementNeedsItsCursorIndexOnceTheNameWasDeleted`.
+
+**A regression of the refusal.** An independent model tester deleted and reused one name between updates, and `consume` failed with "cursor_index is required".
+A client follows a route with a second stream, which has no index if the first has not answered yet. An acknowledgement that reached it before its own cursor was open
+went out without one. It now waits for that (`TestStreamWithoutACursorIndexMayAcknowledgeBeforeItIsOpen`). One in a stream's first request is still refused.

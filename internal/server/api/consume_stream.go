@@ -30,6 +30,9 @@ type consumeSession struct {
 	// followsLayout means that the client reads the tasks that replace this one.
 	followsLayout bool
 	afterSequence *uint64
+	// awaitsCursorIndex means that the client opened the stream before it had an index or a result. Another of its streams
+	// may deliver results first, whose acknowledgement must wait for the index of this one.
+	awaitsCursorIndex bool
 
 	creditBytes       atomic.Int64
 	requestedSequence atomic.Uint64
@@ -84,6 +87,7 @@ func (s *server) openConsumeSession(ctx context.Context, first *furrowv1.Consume
 		session: s.newSession(ctx, task, s.node.Gateway.SelectConsumerNodes), consumer: first.GetConsumer(),
 		output: selectOutput(first.GetDeadLetters()), cursorChanged: newSignal(), followsLayout: first.GetTask().GroupIndex != nil,
 		afterSequence: first.AfterSequence, clientCursorIndex: first.GetCursorIndex(),
+		awaitsCursorIndex: first.GetCursorIndex() == 0 && first.GetAcknowledgeSequence() == 0,
 	}
 	c.checkedRevision.Store(first.GetTask().GetLayoutRevision())
 	windowBytes := stageWindowBytes / max(1, int(pipeline.Spec.GetStages()[task.StageIndex()].GetParallelism()))
@@ -114,6 +118,9 @@ func (c *consumeSession) commitCursor() {
 			return
 		}
 		sequence := c.requestedSequence.Load()
+		if sequence <= c.durableSequence.Load() || c.awaitsCursorIndex && !c.results.isRegistered() {
+			continue
+		}
 		history := gateway.ConsumerHistory{CursorIndex: c.results.getCursorIndex(), ReceivedEpoch: c.receivedEpoch.Load()}
 		err := c.awaitCompletion(c.ctx, func(done func(error)) func() {
 			return c.node.Gateway.AcknowledgeCursor(c.task, c.output, c.consumer, history, sequence, done)
@@ -137,6 +144,7 @@ func (c *consumeSession) takeResponse(route *furrowv1.Route) (response *furrowv1
 	}
 	if !c.hasSentRegistered && c.results.isRegistered() {
 		response.IsRegistered, response.CursorIndex, c.hasSentRegistered = true, c.results.getCursorIndex(), true
+		c.cursorChanged.notify()
 	}
 	if !c.hasSentCaughtUp && c.results.hasCaughtUp() {
 		response.HasCaughtUp, c.hasSentCaughtUp = true, true

@@ -175,3 +175,36 @@ func TestAcknowledgementNeedsItsCursorIndexOnceTheNameWasDeleted(t *testing.T) {
 		require.NoError(t, acknowledge("reader", fetchCursor("reader")))
 	})
 }
+
+// A client that follows a route opens its second stream before it has an index, and acknowledges there what the first has delivered.
+func TestStreamWithoutACursorIndexMayAcknowledgeBeforeItIsOpen(t *testing.T) {
+	for _, isInFirstRequest := range []bool{false, true} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			cluster, pipeline := startTwoStagePipeline(t, 1)
+			publishToEachPartition(t, cluster, pipeline, 1)
+			ctx, s := serveInVirtualTime(t, cluster)
+			fetch := connect.NewRequest(&furrowv1.FetchRequest{Pipeline: "survey", Consumer: "reader", WaitMs: 5000})
+			_, err := s.Fetch(ctx, fetch)
+			require.NoError(t, err)
+			deleteReader(ctx, t, s)
+			_, err = s.Fetch(ctx, fetch)
+			require.NoError(t, err)
+
+			first := &furrowv1.ConsumeStreamRequest{Consumer: "reader", Task: &furrowv1.TaskReference{PipelineId: uint64(pipeline.ID), Stage: "b"}}
+			if isInFirstRequest {
+				first.AcknowledgeSequence = 1
+			}
+			session, err := s.openConsumeSession(ctx, first)
+			require.NoError(t, err)
+			defer session.fail(nil)
+			go session.commitCursor()
+			require.NoError(t, session.handleRequest(&furrowv1.ConsumeStreamRequest{AcknowledgeSequence: 1}))
+			response := findResponse(t, session, func(response *furrowv1.ConsumeStreamResponse) bool { return response.GetAcknowledgedSequence() == 1 })
+			if isInFirstRequest {
+				require.ErrorContains(t, context.Cause(session.ctx), "cursor_index is required")
+			} else {
+				require.NotNil(t, response, "%v", context.Cause(session.ctx))
+			}
+		})
+	}
+}
