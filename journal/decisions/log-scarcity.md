@@ -83,6 +83,7 @@ Single runs on a shared 32-core host, shortly before the last fixes. Failover an
 | --- | --- | --- | --- | --- |
 | `narrowband`, 12 | New | 3.4 / 7.5 | 1.2 / 6.2 | Amplification 18.2; 111 packets per node and second |
 | `narrowband`, 13 | New | 3.3 / 6.4 | 1.2 / 7.8 | Amplification 18.8 |
+| `narrowband`, 15 | New, with them | 3.8 / 9.1 | 1.3 / 7.3 | Amplification 18.2; 112 packets. The slowest successor had a link of 250 kbit/s. |
 | `overload` for 165 s | New | | | `goodput_ratio` 0.96, 0.50 with all CPUs limited, and 1.34; no false failover |
 | `field_small` for 80 s, 3 | `bbb3013`; new | 0.60 / 0.93; 0.61 / 1.01 | 0.58 / 1.12; 0.58 / 1.10 | Repair p99 6.3; 6.1 s |
 | The same, 2, where four of 12 masts are absent | `bbb3013`; new, two runs | 0.65 / 3.7; 0.66 / 5.2 and 0.65 / 2.0 | 0.64 / 3.4; 0.64 / 4.5 in both | Repair p99 11.2; 11.2 and 11.8 s |
@@ -113,7 +114,8 @@ and empty writes are 0.7 a second. Probes of idle subscriptions and polls of gat
 
 ## Open
 
-- `narrowband` still made three consensus reads a second. Their callers were not counted apart.
+- Of 526 proposals that one run of `narrowband` counted, 226 were the API's confirming reads, and 63 the collector's.
+- Required witness replacements start about a second after the loss of one of four zones, beside the last takeovers.
 - A follower that gets only forwarded writes does not learn that the owner's window is full until the log has a backlog, so it still prefetches at a suspicion.
 - Only the uplink's rate is measured, and it stands for the downlink's too.
 - Without a quorum, replicas poll owners once per follower timeout even while they are behind.
