@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	// An upload has up to putCallCount calls of PutChunks in flight, each with about putCallBytes before compression.
-	putCallCount = 4
-	putCallBytes = 256 << 10
+	// An upload has up to putCallCount calls of PutChunks in flight, each with about putCallBytes, or putCallChunkCount chunks.
+	putCallCount      = 4
+	putCallBytes      = 256 << 10
+	putCallChunkCount = 16
 	// maxQueuedRequests exceeds what the nodes request before they wait, so that a poll does not wait for the link.
 	maxQueuedRequests = 4096
 )
@@ -207,7 +208,8 @@ func (u *chunkUpload) readNextChunks(ctx context.Context, requested <-chan chunk
 		if err != nil {
 			return nil, err
 		}
-		if chunks, byteCount = append(chunks, chunktree.EncodeChunk(content)), byteCount+len(content); byteCount >= putCallBytes {
+		encoded := chunktree.EncodeChunk(content)
+		if chunks, byteCount = append(chunks, encoded), byteCount+len(encoded); byteCount >= putCallBytes || len(chunks) == putCallChunkCount {
 			return chunks, nil
 		}
 		select {

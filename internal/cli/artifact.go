@@ -21,8 +21,9 @@ import (
 )
 
 const (
-	// minUploadBytesPerSecond determines by how much artifacts extend --timeout, in which a node may have to fetch them.
+	// These determine by how much artifacts extend --timeout, in which a node may have to fetch what was sent, and unpack all.
 	minUploadBytesPerSecond = 128 << 10
+	minUnpackBytesPerSecond = 16 << 20
 	maxConcurrentUploads    = 4
 	// minAnnouncedBytes take about a second to read and hash.
 	minAnnouncedBytes = 256 << 20
@@ -45,18 +46,18 @@ func (c *connector) withDefinition(run func(context.Context, *invocation, *furro
 		if err != nil {
 			return err
 		}
-		sizeBytes, err := uploadArtifacts(ctx, in, file)
+		extension, err := uploadArtifacts(ctx, in, file)
 		if err != nil {
 			return err
 		}
-		ctx, cancel := context.WithTimeout(ctx, extendTimeout(in.timeout, sizeBytes))
+		ctx, cancel := context.WithTimeout(ctx, in.timeout+extension)
 		defer cancel()
 		return run(ctx, in, file.Pipeline)
 	})
 }
 
-func extendTimeout(timeout time.Duration, sizeBytes int64) time.Duration {
-	return timeout + time.Duration(sizeBytes/minUploadBytesPerSecond)*time.Second
+func estimateUploadTime(sizeBytes int64) time.Duration {
+	return time.Duration(sizeBytes/minUploadBytesPerSecond) * time.Second
 }
 
 // artifactUpload is the upload of one path.
@@ -65,16 +66,18 @@ type artifactUpload struct {
 	in      *invocation
 	chunks  *client.Artifact
 	options client.UploadOptions
-	// missingBytes is client.UploadProgress.MissingBytes.
+	// These are those of client.UploadProgress.
+	sentBytes    int64
 	missingBytes atomic.Int64
 }
 
-// uploadArtifacts sets the hashes of file.LocalArtifacts, and returns their total size.
-func uploadArtifacts(ctx context.Context, in *invocation, file *spec.File) (sizeBytes int64, err error) {
+// uploadArtifacts sets the hashes of file.LocalArtifacts, and returns the time that a node may need to start with them.
+func uploadArtifacts(ctx context.Context, in *invocation, file *spec.File) (time.Duration, error) {
 	uploads, err := prepareUploads(ctx, in, file)
 	if uploads = slices.DeleteFunc(uploads, func(upload *artifactUpload) bool { return upload.keepCompressed(ctx) }); err != nil || len(uploads) == 0 {
 		return 0, err
 	}
+	var sizeBytes int64
 	for _, upload := range uploads {
 		sizeBytes += upload.chunks.SizeBytes()
 	}
@@ -102,7 +105,12 @@ func uploadArtifacts(ctx context.Context, in *invocation, file *spec.File) (size
 			return nil
 		})
 	}
-	return sizeBytes, group.Wait()
+	err = group.Wait()
+	extension := time.Duration(sizeBytes/minUnpackBytesPerSecond) * time.Second
+	for _, upload := range uploads {
+		extension += estimateUploadTime(upload.sentBytes)
+	}
+	return extension, err
 }
 
 // prepareUploads reads all artifacts, so that no error in one follows the upload of another.
@@ -187,7 +195,7 @@ func (u *artifactUpload) send(ctx context.Context) (hash string, err error) {
 	defer idleTimer.Stop()
 	options.OnProgress = func(progress client.UploadProgress) {
 		idleTimer.Reset(u.in.timeout)
-		isStored = progress.IsStored
+		isStored, u.sentBytes = progress.IsStored, progress.SentBytes
 		u.missingBytes.Store(progress.MissingBytes)
 	}
 	err = u.in.client.UploadChunks(uploadCtx, u.chunks, options)
@@ -209,7 +217,8 @@ func (u *artifactUpload) sendCompressed(ctx context.Context) (hash string, err e
 	if err != nil {
 		return "", fmt.Errorf("%w; that applies until all nodes have protocol version 4", err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, extendTimeout(u.in.timeout, int64(len(content))))
+	u.sentBytes = int64(len(content))
+	ctx, cancel := context.WithTimeout(ctx, u.in.timeout+estimateUploadTime(u.sentBytes))
 	defer cancel()
 	return u.in.client.UploadArtifact(ctx, content)
 }

@@ -45,7 +45,9 @@ func (s *server) checkNewCode(ctx context.Context, current *controlstate.Pipelin
 					largest = entry
 				}
 			}
-			group.Go(func() error { return s.checkStageStarts(ctx, current, stage, largest.GetHash(), timeout) })
+			group.Go(func() error {
+				return s.checkStageStarts(ctx, current, stage, largest.GetHash(), sizes[largest.GetHash()].StoredBytes, timeout)
+			})
 		}
 	}
 	return group.Wait()
@@ -67,7 +69,7 @@ func (s *server) checkQuorum(ctx context.Context) error {
 
 // checkStageStarts avoids the download of largeArtifact, unless that is "".
 func (s *server) checkStageStarts(
-	ctx context.Context, current *controlstate.Pipeline, stage *furrowv1.StageSpec, largeArtifact string, timeout time.Duration,
+	ctx context.Context, current *controlstate.Pipeline, stage *furrowv1.StageSpec, largeArtifact string, storedBytes int64, timeout time.Duration,
 ) error {
 	if err := s.checkQuorum(ctx); err != nil {
 		return err
@@ -78,7 +80,7 @@ func (s *server) checkStageStarts(
 		eligible, unmetRequirement := placement.SelectMatchingNodes(placement.ListUpNodes(state), stage)
 		var holders []string
 		if largeArtifact != "" {
-			holders = s.node.Artifacts.ListHolders(largeArtifact, current.Spec.GetName())
+			holders = s.node.Artifacts.ListHolders(largeArtifact, current.Spec.GetName(), storedBytes)
 		}
 		nodes, failure = selectCheckingNodes(state, current, stage, eligible, holders), errors.New("no node that is up has "+unmetRequirement)
 		return struct{}{}, nil

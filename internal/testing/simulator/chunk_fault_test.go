@@ -284,3 +284,22 @@ func TestLargeTreeWaitsForItsHolderToReturn(t *testing.T) {
 	c.waitUntilDistributed(tree, 2*time.Minute)
 	require.NotEmpty(t, c.sentBytes)
 }
+
+func TestNewHolderOfAnUploadCatchesUpFromTheOthers(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		c := startTreeCluster(t, simulator.Options{Seed: seed, NodeCount: 6})
+		tree := c.buildTree(drawContent(seed, modelBytes))
+		holders := c.listHolders(tree)
+		interrupted := c.startUpload(holders[0], tree)
+		require.True(t, c.World.RunUntil(time.Minute, func() bool { return interrupted.sentBytes > modelBytes*7/8 }))
+		c.World.Host(holders[0]).Crash()
+		c.World.RunFor(2 * time.Second)
+		// The replacement is the head of the chain, with or without a relay.
+		name := excludeNames(c.listHolders(tree), holders...)[0]
+		if seed > 0 {
+			name = c.listOtherNodes(append(holders, name)...)[0]
+		}
+		require.Less(t, c.uploadTree(name, tree), modelBytes/2, "seed %d", seed)
+	}
+}

@@ -201,7 +201,7 @@ func (c *treeCluster) listTreeCopies(tree *testTree) (withCopy, withoutCopy []st
 }
 
 func (c *treeCluster) listHolders(tree *testTree) []string {
-	return c.DrawActiveNode().Artifacts.ListHolders(tree.hash, treePipelineName)
+	return c.DrawActiveNode().Artifacts.ListHolders(tree.hash, treePipelineName, tree.StoredBytes)
 }
 
 func (c *treeCluster) listOtherNodes(names ...string) (others []string) {

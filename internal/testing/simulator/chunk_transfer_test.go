@@ -10,6 +10,8 @@ import (
 
 	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/artifact"
 	"furrow.example/furrow/internal/node/status/health"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/testing/simulator"
@@ -67,7 +69,9 @@ func TestUpdateSendsOnlyTheChangedChunksThroughAnyNode(t *testing.T) {
 func TestNodeFetchesOnlyTheTreesOfItsArchitecture(t *testing.T) {
 	t.Parallel()
 	architectures := []string{"arm", "arm", "arm64", "arm64", "amd64", "amd64", "arm64", "arm64", "amd64", "amd64", "arm", "arm"}
-	c := startTreeCluster(t, simulator.Options{Seed: 2, NodeCount: len(architectures), Architectures: architectures})
+	c := startTreeCluster(t, simulator.Options{Seed: 2, NodeCount: len(architectures), EditNode: func(index int, record *controlstate.Node) {
+		record.Architecture = architectures[index]
+	}})
 	trees := map[string]*testTree{}
 	var artifacts []*furrowv1.ArtifactSpec
 	for index, architecture := range []string{"", "arm64", "amd64"} {
@@ -206,4 +210,37 @@ func TestNodesForwardASmallTreeToEachOther(t *testing.T) {
 	withCopy, _ := c.listTreeCopies(second)
 	require.Len(t, withCopy, nodeCount)
 	require.Less(t, slices.Max(slices.Collect(maps.Values(c.sentBytes))), sizeBytes*nodeCount/2, "%v", c.sentBytes)
+}
+
+func TestLargeTreeAndItsTasksGoToTheFewLargeDisks(t *testing.T) {
+	t.Parallel()
+	const sizeBytes, smallLimit = 3_000_000, 4_000_000
+	large := []string{"n1", "n2", "n3"}
+	c := startTreeCluster(t, simulator.Options{Seed: 9, NodeCount: 24, EditNode: func(index int, record *controlstate.Node) {
+		if index >= len(large) {
+			record.DiskLimit = smallLimit
+		}
+	}})
+	for _, host := range c.World.Hosts()[len(large):] {
+		host.DiskCapacity = smallLimit * 3 / 4
+	}
+	tree := c.buildTree(drawContent(9, sizeBytes))
+	c.uploadTree("n9", tree)
+	for _, name := range excludeNames(c.listOtherNodes(large...), "n9") {
+		require.Less(t, c.receivedBytes[name], 500, "%s has received more than queries", name)
+	}
+
+	var size artifact.Size
+	require.NoError(t, c.Await(func(done func(error)) {
+		c.Node("n10").Artifacts.ReplicateForPipeline(tree.hash, treePipelineName, func(reported artifact.Size, err error) {
+			size = reported
+			done(err)
+		})
+	}))
+	require.Equal(t, artifact.Size{StoredBytes: tree.StoredBytes, UnpackedBytes: sizeBytes}, size)
+	c.deployStage(6, &furrowv1.ArtifactSpec{Hash: tree.hash, DiskBytes: size.CountDiskBytes()})
+	c.World.RunFor(10 * time.Second)
+	for _, task := range c.Node("n1").Control.State().TasksOfPipeline(1) {
+		require.Subset(t, large, []string{task.Owner.Name, task.Standby})
+	}
 }

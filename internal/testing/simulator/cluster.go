@@ -51,8 +51,8 @@ type Options struct {
 	Mesh *mesh.Config
 	// Labels replaces the labels of the first nodes. A map with several entries has no deterministic encoding.
 	Labels []map[string]string
-	// Architectures holds those of the first nodes. The others have none.
-	Architectures []string
+	// EditNode, if set, changes the record with which the node of this index joins.
+	EditNode func(index int, record *controlstate.Node)
 	// ProtocolVersion is the version that all nodes announce, if it is not the current one.
 	ProtocolVersion uint32
 	// WrapLauncher, if set, replaces the launcher of each node, for example to make steps take time.
@@ -75,7 +75,7 @@ type Cluster struct {
 	// bootstrapImage is the founder's disk directly after the bootstrap.
 	bootstrapImage sim.DiskImage
 
-	architectures   []string
+	editNode        func(int, *controlstate.Node)
 	protocolVersion uint32
 	wrapLauncher    func(platform.Clock, executor.Launcher) executor.Launcher
 }
@@ -90,7 +90,7 @@ func StartCluster(options Options) (*Cluster, error) {
 		handlers:  handlers.Stock(),
 		nodes:     map[string]*node.Node{},
 	}
-	c.architectures, c.protocolVersion = options.Architectures, options.ProtocolVersion
+	c.editNode, c.protocolVersion = options.EditNode, options.ProtocolVersion
 	c.wrapLauncher = options.WrapLauncher
 	maps.Copy(c.handlers, options.Handlers)
 	c.World.Link = cmp.Or(options.Link, RadioLink)
@@ -118,16 +118,12 @@ func (c *Cluster) AddNode() *sim.Host {
 	if index < len(c.labels) {
 		labels = c.labels[index]
 	}
-	architecture := ""
-	if index < len(c.architectures) {
-		architecture = c.architectures[index]
-	}
 	host := c.World.AddHost(name, func(env platform.Env) {
 		launcher := executor.NewSimulatedLauncher(env.Clock, c.handlers)
 		if c.wrapLauncher != nil {
 			launcher = c.wrapLauncher(env.Clock, launcher)
 		}
-		c.nodes[name] = node.New(env, node.Config{
+		config := node.Config{
 			Control: control.Config{JoinAddresses: c.chooseJoinAddresses(name), Node: controlstate.Node{
 				Member:      env.Self,
 				Address:     name,
@@ -138,12 +134,15 @@ func (c *Cluster) AddNode() *sim.Host {
 				DiskLimit:   2 << 30,
 				Handlers:    slices.Sorted(maps.Keys(c.handlers)),
 
-				Architecture:         architecture,
 				OtherProtocolVersion: c.protocolVersion,
 			}},
 			Launcher:        launcher,
 			SpoolLimitBytes: SpoolLimitBytes,
-		})
+		}
+		if c.editNode != nil {
+			c.editNode(index, &config.Control.Node)
+		}
+		c.nodes[name] = node.New(env, config)
 		c.incarnations = append(c.incarnations, c.nodes[name])
 	})
 	host.Cell = index % c.zoneCount

@@ -88,9 +88,23 @@ func (s *Service) getHolderKey(hash, pipelineName string) string {
 	return hash
 }
 
-// ListHolders returns the nodes that store an artifact of the named pipeline, unless they are full.
-func (s *Service) ListHolders(hash, pipelineName string) []string {
-	return listNames(chooseHolders(s.control.State(), s.getHolderKey(hash, pipelineName), func(ident.Member) bool { return false }))
+// isTooSmall spares the nodes that can never store a tree from fetching its index. A store fills under two thirds of the limit.
+func isTooSmall(node *controlstate.Node, hash string, storedBytes int64) bool {
+	return node.DiskLimit > 0 && storedBytes > node.DiskLimit/3*2 && chunktree.IsID(hash)
+}
+
+func (s *Service) selectHolders(hash, pipelineName string, storedBytes int64, isExcluded func(ident.Member) bool) []ident.Member {
+	return chooseHolders(s.control.State(), s.getHolderKey(hash, pipelineName), func(node *controlstate.Node) bool {
+		return isExcluded(node.Member) || isTooSmall(node, hash, storedBytes)
+	})
+}
+
+// ListHolders returns the nodes that store an artifact of the named pipeline, unless they are full. storedBytes may be 0.
+func (s *Service) ListHolders(hash, pipelineName string, storedBytes int64) []string {
+	if root, isTree := chunktree.ParseID(hash); isTree {
+		storedBytes = max(storedBytes, s.chunks.GetStoredBytes(root))
+	}
+	return listNames(s.selectHolders(hash, pipelineName, storedBytes, func(ident.Member) bool { return false }))
 }
 
 func listNames(members []ident.Member) (names []string) {
@@ -120,7 +134,7 @@ func rankNodes(state *controlstate.State, holderKey string) []*controlstate.Node
 }
 
 // chooseHolders returns up to holderCount nodes. It prefers nodes that are not draining, and then distinct zones.
-func chooseHolders(state *controlstate.State, holderKey string, isExcluded func(ident.Member) bool) (holders []ident.Member) {
+func chooseHolders(state *controlstate.State, holderKey string, isExcluded func(*controlstate.Node) bool) (holders []ident.Member) {
 	ranked, isZoneUsed := rankNodes(state, holderKey), map[string]bool{}
 	for _, isEligible := range []func(*controlstate.Node) bool{
 		func(node *controlstate.Node) bool {
@@ -130,7 +144,7 @@ func chooseHolders(state *controlstate.State, holderKey string, isExcluded func(
 		func(*controlstate.Node) bool { return true },
 	} {
 		for _, node := range ranked {
-			if len(holders) < holderCount && isEligible(node) && !isExcluded(node.Member) && !slices.Contains(holders, node.Member) {
+			if len(holders) < holderCount && isEligible(node) && !isExcluded(node) && !slices.Contains(holders, node.Member) {
 				holders, isZoneUsed[node.Zone] = append(holders, node.Member), true
 			}
 		}
@@ -138,14 +152,16 @@ func chooseHolders(state *controlstate.State, holderKey string, isExcluded func(
 	return holders
 }
 
-// listSources returns all other nodes that are not down: the holders, the users from the nearest, and then the rest.
+// listSources returns all other nodes that are not down: the holders, the users from the nearest, and then the rest from
+// the largest disk, which replace full holders.
 func (s *Service) listSources(hash string) []string {
 	state, users := s.control.State(), s.listUsers(hash)
 	slices.SortStableFunc(users, func(a, b *controlstate.Node) int {
 		return cmp.Compare(s.measureDistance(a.Member.Name), s.measureDistance(b.Member.Name))
 	})
-	names := s.ListHolders(hash, "")
-	for _, node := range slices.Concat(users, rankNodes(state, s.getHolderKey(hash, ""))) {
+	names, others := s.ListHolders(hash, "", 0), rankNodes(state, s.getHolderKey(hash, ""))
+	slices.SortStableFunc(others, func(a, b *controlstate.Node) int { return cmp.Compare(b.DiskLimit, a.DiskLimit) })
+	for _, node := range slices.Concat(users, others) {
 		names = append(names, node.Member.Name)
 	}
 	return s.removeRepeatedPeers(names)

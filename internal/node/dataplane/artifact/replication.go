@@ -93,8 +93,7 @@ func (s *Service) HasNeededCopy() bool {
 }
 
 func (r *replication) chooseHolders() []ident.Member {
-	return chooseHolders(r.service.control.State(), r.service.getHolderKey(r.hash, r.pipelineName),
-		func(member ident.Member) bool { return r.peers[member].isExcluded() })
+	return r.service.selectHolders(r.hash, r.pipelineName, r.sizeBytes, func(member ident.Member) bool { return r.peers[member].isExcluded() })
 }
 
 // restart discards all answers, and calls done when three holders have confirmed again.
@@ -234,7 +233,7 @@ func (r *replication) handleStatus(from ident.Member, answer *artifactpb.Envelop
 	case status == artifactpb.Status_STATUS_DOWNLOADING && chunktree.IsID(r.hash):
 		peer.skipCount = backgroundSkipCount
 	}
-	r.peers[from] = peer
+	r.peers[from], r.sizeBytes = peer, max(r.sizeBytes, answer.GetStoredBytes())
 	if len(r.waiters) > 0 && !slices.ContainsFunc(r.holders, r.isUnconfirmed) {
 		r.alarm.Reset(0)
 	}
@@ -255,8 +254,8 @@ func (r *replication) notifyWaiters() {
 
 func (r *replication) describeFullPeers() string {
 	fullCount := 0
-	for _, peer := range r.peers {
-		if peer.answer.GetStatus() == artifactpb.Status_STATUS_DISK_FULL {
+	for _, node := range r.service.control.State().Nodes() {
+		if r.peers[node.Member].answer.GetStatus() == artifactpb.Status_STATUS_DISK_FULL || isTooSmall(node, r.hash, r.sizeBytes) {
 			fullCount++
 		}
 	}

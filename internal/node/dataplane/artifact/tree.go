@@ -87,7 +87,7 @@ func (s *Service) fetchTree(root chunktree.Hash, done func(error)) (cancel func(
 // needsTree reports whether this node's tasks use a tree, or it is a holder that has some of the chunks.
 func (s *Service) needsTree(hash string) bool {
 	_, isReferenced := s.references[hash]
-	return s.isNeeded[hash] || isReferenced && s.partials[hash] != nil && slices.Contains(s.ListHolders(hash, ""), s.env.Self.Name)
+	return s.isNeeded[hash] || isReferenced && s.partials[hash] != nil && slices.Contains(s.ListHolders(hash, "", 0), s.env.Self.Name)
 }
 
 // prefetchTree downloads a referenced tree that this node needs, some time after any failed attempt.
@@ -109,7 +109,7 @@ func (s *Service) finishTreeDownload(ended *treeDownload, err error) {
 	delete(s.treeDownloads, hash)
 	isFull := errcode.Of(err) == errcode.Backpressure
 	if isFull && s.deleteIdlePartials(hash) {
-		s.env.Clock.AfterFunc(s.scaleInterval(offerInterval), func() { s.resumeTreeDownload(ended) }) // Their chunks are deleted by then.
+		s.chunks.AwaitSweep(func() { s.resumeTreeDownload(ended) })
 		return
 	}
 	if err == nil {
@@ -171,6 +171,9 @@ func (s *Service) sendTreeResult(to string, root chunktree.Hash, err error) {
 	}
 	switch {
 	case errcode.Of(err) == errcode.Backpressure:
+		if refusal, found := errors.AsType[*chunkstore.CapacityError](err); found {
+			answer.StoredBytes = refusal.RequiredBytes
+		}
 		send(artifactpb.Status_STATUS_DISK_FULL)
 	case err != nil:
 		send(artifactpb.Status_STATUS_UNAVAILABLE)

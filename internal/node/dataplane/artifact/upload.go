@@ -121,7 +121,7 @@ func (s *Service) findRedirect(request *furrowv1.PollUploadRequest) (address str
 	if !request.GetAllowsRedirect() || request.GetCursor() != 0 || request.GetStoredBytes() < minRedirectBytes {
 		return ""
 	}
-	holders := s.ListHolders(request.GetHash(), request.GetPipeline())
+	holders := s.ListHolders(request.GetHash(), request.GetPipeline(), request.GetStoredBytes())
 	if len(holders) == 0 || slices.Contains(holders, s.env.Self.Name) || slices.Contains(s.listPrefetchers(request), s.env.Self) {
 		return ""
 	}

@@ -26,6 +26,7 @@ type audit struct {
 	// hasLostIndex prevents the sweep, because the chunks that a lost page has listed are not marked.
 	hasLostIndex bool
 	isSweeping   bool
+	waiters      []func()
 	unmarked     []uint64
 }
 
@@ -40,7 +41,7 @@ func (s *Store) scheduleAudit(delay time.Duration) {
 func (s *Store) advanceAudit() {
 	a := &s.audit
 	if !a.isRunning {
-		*a = audit{alarm: a.alarm, mark: a.mark + 1, isRunning: true, unvisited: slices.Clone(s.trees)}
+		*a = audit{alarm: a.alarm, waiters: a.waiters, mark: a.mark + 1, isRunning: true, unvisited: slices.Clone(s.trees)}
 	}
 	switch {
 	case len(a.unvisited) > 0:
@@ -99,5 +100,16 @@ func (s *Store) finishAudit() {
 		s.scheduleAudit(sweepDelay)
 	} else if a.isRepeated {
 		s.scheduleAudit(0)
+		return
 	}
+	for _, done := range a.waiters {
+		s.env.Clock.AfterFunc(0, done)
+	}
+	a.waiters = nil
+}
+
+// AwaitSweep calls done when the store has deleted what it can of the released trees.
+func (s *Store) AwaitSweep(done func()) {
+	s.audit.waiters = append(s.audit.waiters, done)
+	s.scheduleAudit(0)
 }

@@ -26,6 +26,10 @@ func (c candidate) canSupplyAll() bool {
 	return c.GetAvailability() >= chunkstorepb.Availability_AVAILABILITY_FEED || c.IsPredecessor && c.isDownloading()
 }
 
+func (c candidate) isFeed() bool {
+	return c.GetAvailability() == chunkstorepb.Availability_AVAILABILITY_FEED
+}
+
 func (c candidate) isDownloading() bool {
 	return c.GetAvailability() == chunkstorepb.Availability_AVAILABILITY_DOWNLOADING
 }
@@ -47,16 +51,29 @@ func (s *search) chooseSource() bool {
 		s.replaceSource(s.source)
 		s.expectProgress()
 	case len(usable) > 0:
-		s.useSource(usable[0], !r.isReview)
+		s.useSource(s.avoidFeed(usable[0]), !r.isReview)
 	default:
 		return false
 	}
 	return true
 }
 
+// avoidFeed replaces a feed by a node that is far ahead of this one. That serves until it lacks a chunk.
+func (s *search) avoidFeed(best candidate) candidate {
+	if s.isLarge() && best.isFeed() {
+		for _, other := range s.round.candidates {
+			if other.GetMissingBytes() > 0 && other.GetMissingBytes()+minChainBytes < s.tree.missingBytes {
+				return other
+			}
+		}
+	}
+	return best
+}
+
 // isMuchBetter reports whether the download should leave its current source for other.
 func (s *search) isMuchBetter(other, current candidate) bool {
-	return other.Name != current.Name && other.GetReceiverCount() == 0 && (current.GetReceiverCount() > 0 || s.isMuchFaster(other))
+	replacesFeed := current.isFeed() && other.GetAvailability() == chunkstorepb.Availability_AVAILABILITY_COMPLETE
+	return other.Name != current.Name && other.GetReceiverCount() == 0 && (current.GetReceiverCount() > 0 || replacesFeed || s.isMuchFaster(other))
 }
 
 func (s *search) isMuchFaster(other candidate) bool {
@@ -74,7 +91,7 @@ func (s *search) sortCandidates(candidates []candidate) {
 	}
 	computeCosts := func(c candidate) []int {
 		roundTripTime, receiverCount := s.env.Network.RoundTripTime(c.Name), int(c.GetReceiverCount())
-		isFar, isFeed := roundTripTime > farFactor*nearestTime+farMargin, c.GetAvailability() == chunkstorepb.Availability_AVAILABILITY_FEED
+		isFar, isFeed := roundTripTime > farFactor*nearestTime+farMargin, c.isFeed()
 		if !s.isLarge() {
 			return []int{
 				countTrue(!c.IsParent || !c.isDownloading()), countTrue(c.isDownloading()), countTrue(isFeed), countTrue(isFar),

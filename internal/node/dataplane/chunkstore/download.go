@@ -16,8 +16,10 @@ const (
 	initialWindowBytes = 512 << 10
 	maxWindowBytes     = 2 << 20
 	windowTime         = 400 * time.Millisecond
-	maxRequestCount    = 256
-	rateInterval       = time.Second
+	// The bounds grow with the compression of a tree, but only so far, because a part of it may not compress.
+	maxCompressionFactor = 4
+	maxRequestCount      = 256
+	rateInterval         = time.Second
 	// From minChainBytes, a download takes longer than a chain of nodes delays it.
 	minChainBytes = 1 << 20
 )
@@ -41,9 +43,9 @@ type download struct {
 	queue   []chunktree.Reference
 	pending []pendingRequest
 
-	// sizeBytes is that of the stream, or 0 until the root is stored. missingBytes is valid if isCounted.
-	sizeBytes, missingBytes int64
-	isCounted               bool
+	// sizeBytes is that of the stream, or 0 until the root is stored. isCounted means that tree.missingBytes is current.
+	sizeBytes int64
+	isCounted bool
 
 	// bytesPerSecond is the last measurement, or 0. The next covers the receivedBytes since rateStartTime.
 	bytesPerSecond, receivedBytes int64
@@ -87,7 +89,7 @@ func (s *Store) StopDownload(root chunktree.Hash) {
 // until the root and the pages are stored.
 func (s *Store) MeasureDownload(root chunktree.Hash) (sizeBytes, missingBytes int64, isKnown bool) {
 	if retained := s.findTree(root); retained != nil && retained.download != nil && retained.download.isCounted {
-		return retained.download.sizeBytes, retained.download.missingBytes, true
+		return retained.download.sizeBytes, retained.download.tree.missingBytes, true
 	}
 	return 0, 0, false
 }
@@ -129,8 +131,8 @@ func (d *download) countNextPages() {
 	}
 	root := d.counting.parsed
 	if d.counting = nil; len(d.queue) == 0 {
-		d.sizeBytes, d.missingBytes, d.isCounted = max(root.SizeBytes, d.countedBytes), d.countedBytes, true
-		if d.missingBytes == 0 {
+		d.sizeBytes, d.tree.missingBytes, d.isCounted = max(root.SizeBytes, d.countedBytes), d.countedBytes, true
+		if d.tree.missingBytes == 0 {
 			d.finish(nil)
 			return
 		} else if !d.checkCapacity(d.store.countPlannedBytes()) {
@@ -144,14 +146,16 @@ func (d *download) countNextPages() {
 	d.requestChunks()
 }
 
-func (d *download) isLarge() bool { return d.isCounted && d.missingBytes >= minChainBytes }
+func (d *download) isLarge() bool { return d.isCounted && d.tree.missingBytes >= minChainBytes }
 
 // estimateMissingBytes returns the space that the missing chunks take in the store.
 func (d *download) estimateMissingBytes() int64 {
-	if d.tree.storedBytes == 0 || d.tree.storedBytes >= d.sizeBytes {
-		return d.missingBytes
+	if !d.isCounted {
+		return 0
+	} else if d.tree.storedBytes == 0 || d.tree.storedBytes >= d.sizeBytes {
+		return d.tree.missingBytes
 	}
-	return int64(float64(d.missingBytes) * float64(d.tree.storedBytes) / float64(d.sizeBytes))
+	return int64(float64(d.tree.missingBytes) * float64(d.tree.storedBytes) / float64(d.sizeBytes))
 }
 
 // countPlannedBytes is estimateMissingBytes for all downloads, so that two do not each fill half of the disk and then fail.
@@ -173,12 +177,14 @@ func (d *download) checkCapacity(byteCount int64) bool {
 	return hasCapacity
 }
 
+// computeWindowBytes returns a size before compression.
 func (d *download) computeWindowBytes() int64 {
+	compressionFactor := min(max(d.sizeBytes/max(1, d.tree.storedBytes), 1), maxCompressionFactor)
 	if d.bytesPerSecond == 0 {
-		return initialWindowBytes
+		return compressionFactor * initialWindowBytes
 	}
 	duration := windowTime + 2*d.store.env.Network.RoundTripTime(d.search.source)
-	return min(max(int64(float64(d.bytesPerSecond)*duration.Seconds()), minWindowBytes), maxWindowBytes)
+	return min(max(int64(float64(d.bytesPerSecond)*duration.Seconds()), minWindowBytes), compressionFactor*maxWindowBytes)
 }
 
 // requestChunks fills the window once a quarter of it is free.
@@ -195,7 +201,7 @@ func (d *download) requestChunks() {
 	if freeBytes < windowBytes/4 || d.store.unsyncedBytes >= maxUnsyncedBytes {
 		return
 	}
-	if d.requesting != nil { // A receiver that waits for this node may be ahead of it, or lack only a few chunks.
+	if d.requesting != nil && d.search.mayWait { // A receiver that waits for this node may be ahead of it, or lack only a few chunks.
 		d.queue = append(d.store.sender.takeDemand(d.tree.root), d.queue...)
 	}
 	firstIndex, visitCount := len(d.pending), 0
@@ -265,7 +271,7 @@ func (d *download) storeChunk(hash chunktree.Hash, encoded []byte) {
 	}
 	sizeBytes := d.pending[index].SizeBytes
 	if d.requesting != nil {
-		d.missingBytes = max(0, d.missingBytes-sizeBytes)
+		d.tree.missingBytes = max(0, d.tree.missingBytes-sizeBytes)
 	}
 	d.measureRate(sizeBytes)
 	d.pending = slices.Delete(d.pending, index, index+1)

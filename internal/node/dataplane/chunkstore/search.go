@@ -137,8 +137,9 @@ func (s *search) reviewSource() {
 	s.scheduleReview()
 	if s.source != "" && s.round == nil {
 		s.sendRequests(s.pending, func(request pendingRequest) bool { return request.source != s.source })
-		isEnding := s.missingBytes < s.meanBytesPerSecond*int64(minReviewInterval/time.Second)
+		isEnding := s.tree.missingBytes < s.meanBytesPerSecond*int64(minReviewInterval/time.Second)
 		if s.isLarge() && !isEnding && s.env.Budget.AdmitOptional(platform.WorkRelaySearch) {
+			clear(s.isExcluded) // A peer that lacked a chunk may be complete by now.
 			s.startRound(true)
 		}
 	}

@@ -72,7 +72,7 @@ func (s *sender) describeSource(to string, root chunktree.Hash) *chunkstorepb.An
 		answer.Availability = chunkstorepb.Availability_AVAILABILITY_PARTIAL
 	}
 	if retained != nil {
-		answer.StoredBytes = max(answer.StoredBytes, retained.storedBytes)
+		answer.StoredBytes, answer.MissingBytes = max(answer.StoredBytes, retained.storedBytes), retained.missingBytes
 	}
 	return answer
 }

@@ -75,6 +75,8 @@ type tree struct {
 	isComplete bool
 	// storedBytes estimates the size of all its encoded chunks. It is 0 if that is unknown.
 	storedBytes int64
+	// missingBytes is what the last download has counted and not received, before compression.
+	missingBytes int64
 	// download is nil unless one is running.
 	download *download
 }

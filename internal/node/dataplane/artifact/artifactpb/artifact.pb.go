@@ -101,7 +101,8 @@ type Envelope struct {
 	Parent string `protobuf:"bytes,205,opt,name=parent,proto3" json:"parent,omitempty"`
 	// With STATUS_DOWNLOADING of a tree: what the sender lacks, before compression. It is absent until that is known.
 	MissingBytes *int64 `protobuf:"varint,201,opt,name=missing_bytes,json=missingBytes,proto3,oneof" json:"missing_bytes,omitempty"`
-	// With STATUS_STORED of a tree: its estimated size in the store, and its size as files.
+	// With STATUS_STORED of a tree: its estimated size in the store, and its size as files. With STATUS_DISK_FULL, stored_bytes
+	// is the part that did not fit.
 	StoredBytes   int64 `protobuf:"varint,202,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	UnpackedBytes int64 `protobuf:"varint,203,opt,name=unpacked_bytes,json=unpackedBytes,proto3" json:"unpacked_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -251,7 +251,9 @@ type Answer struct {
 	// Bulk messages to the receiver are still queued.
 	IsSending bool `protobuf:"varint,4,opt,name=is_sending,json=isSending,proto3" json:"is_sending,omitempty"`
 	// The estimated size of all compressed chunks of the tree, or 0 if it is unknown.
-	StoredBytes   int64 `protobuf:"varint,5,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	StoredBytes int64 `protobuf:"varint,5,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	// What the sender lacks, before compression, or 0 if that is unknown.
+	MissingBytes  int64 `protobuf:"varint,6,opt,name=missing_bytes,json=missingBytes,proto3" json:"missing_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -317,6 +319,13 @@ func (x *Answer) GetIsSending() bool {
 func (x *Answer) GetStoredBytes() int64 {
 	if x != nil {
 		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *Answer) GetMissingBytes() int64 {
+	if x != nil {
+		return x.MissingBytes
 	}
 	return 0
 }
@@ -397,14 +406,15 @@ const file_furrow_chunkstore_v1_chunkstore_proto_rawDesc = "" +
 	"\fcancellation\x18\x05 \x01(\bH\x00R\fcancellation\x12\x1a\n" +
 	"\arefusal\x18\x06 \x01(\bH\x00R\arefusal\x12\x16\n" +
 	"\x05chunk\x18\a \x01(\fH\x00R\x05chunkB\x06\n" +
-	"\x04body\"\xe3\x01\n" +
+	"\x04body\"\x88\x02\n" +
 	"\x06Answer\x12F\n" +
 	"\favailability\x18\x01 \x01(\x0e2\".furrow.chunkstore.v1.AvailabilityR\favailability\x12%\n" +
 	"\x0ereceiver_count\x18\x02 \x01(\rR\rreceiverCount\x12(\n" +
 	"\x10bytes_per_second\x18\x03 \x01(\x03R\x0ebytesPerSecond\x12\x1d\n" +
 	"\n" +
 	"is_sending\x18\x04 \x01(\bR\tisSending\x12!\n" +
-	"\fstored_bytes\x18\x05 \x01(\x03R\vstoredBytes\"W\n" +
+	"\fstored_bytes\x18\x05 \x01(\x03R\vstoredBytes\x12#\n" +
+	"\rmissing_bytes\x18\x06 \x01(\x03R\fmissingBytes\"W\n" +
 	"\aRequest\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\fR\x06hashes\x12\x19\n" +
 	"\bmay_wait\x18\x02 \x01(\bR\amayWait\x12\x19\n" +

@@ -200,6 +200,11 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MissingBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissingBytes))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.StoredBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoredBytes))
 		i--
@@ -393,6 +398,9 @@ func (m *Answer) SizeVT() (n int) {
 	}
 	if m.StoredBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoredBytes))
+	}
+	if m.MissingBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissingBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -804,6 +812,25 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StoredBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingBytes", wireType)
+			}
+			m.MissingBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissingBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
