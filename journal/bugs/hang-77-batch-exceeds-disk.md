@@ -17,3 +17,4 @@ outputs paused 13 times. For a minute after a discard, batches are now sized as 
 
 **Behind a timer.** A random trial found that a keyed task with an expired timer never reached that discard. The timer had priority, the batch returned to the queue without limiting
 the next one, and so formed again every 10 s. A requeued batch now sets the same limit (`TestBatchThatATimerHasPrecededRunsInSmallerOnes`).
+That test passes on `bbb3013`, so this was probably a regression of [OTHER-30](other-30-slow-messages-in-large-batch.md), whose fix lets timers run before requeued messages.

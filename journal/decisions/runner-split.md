@@ -34,6 +34,9 @@ One deliberate change was applied to the old code first: every step logs the ela
 
 A review of the assertions found one way for a task to reach one: a timer whose name starts with a prefix of the runtime could cancel another timer of its batch unnoticed. Such names are now refused.
 
+Two runs of the five kinds of trials on 2,000 new seeds, from 710000, reached no assertion and broke no safety check. Six trials of the first and three of the second, at `e5d12d9d`, did not recover in time.
+One was [a batch that did not fit on a disk](../bugs/hang-77-batch-exceeds-disk.md). Those of the others that were examined lay in `replog`. No full run has followed the fixes of the last three.
+
 ## Speed
 
 `BenchmarkTaskRate` with one key, 300,000 messages, three nodes and the client on two cores of a busy machine. Releases alternate; the figures are thousands of messages a second, as median and range.
