@@ -148,3 +148,21 @@ func TestFormerFollowerThatWasWrittenToIsReleased(t *testing.T) {
 	require.Len(t, former, 1)
 	require.Zero(t, c.countEntries(former[0]))
 }
+
+func TestFormerFollowerThatWasPolledIsReleased(t *testing.T) {
+	t.Parallel()
+	c, owner, spare := startWithClaims(t)
+	owner.trim(owner.log.LastIndex() + 1)
+	c.interceptMessages(func(packet sim.Packet, message *replogpb.Message) bool {
+		return packet.From.Name == spare || message.GetWriteReply() == nil
+	})
+	owner.appendEntries(1, 100)
+	owner.startChangeTo(spare)
+	former := owner.log.formerFollowers[0].member.Name
+	c.Intercept = nil
+	owner.log.service.handleReconnect(former)
+	owner.waitUntilRepaired(5 * time.Second)
+	c.RunFor(2 * sweepInterval)
+	require.NotContains(t, owner.listReplicas(), former)
+	require.Zero(t, c.countEntries(former))
+}

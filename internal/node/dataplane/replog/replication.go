@@ -91,7 +91,6 @@ func (l *Log) replicateTail() {
 		})
 	}
 	written := l.listWrittenFollowers()
-	l.hasWrittenFormerFollower = l.hasWrittenFormerFollower || len(written) > len(l.followers)
 	for _, f := range written {
 		if !f.isAwaited() {
 			f.progressTime = l.env.Clock.Now()
@@ -196,6 +195,7 @@ func (l *Log) sendWrite(f *follower, class platform.Class, write *replogpb.Write
 	write.Ballot, write.Counter, write.Incarnation = l.encodeBallot(l.ballot), l.counter, f.member.Incarnation
 	write.IsPreparation, write.ReplacesEarlierBounds = l.isPreparing(), controlstate.GenerationOf(l.epoch) > 0
 	write.CommitIndex, write.FirstIndex = l.commitIndex, l.firstIndex
+	l.hasWrittenFormerFollower = l.hasWrittenFormerFollower || slices.Contains(l.formerFollowers, f)
 	write.BacklogWeight = uint32(l.getBacklogWeight())
 	l.service.ownedBacklogs.SetWeight(l.task, int64(write.BacklogWeight), l.env.Clock.Now())
 	if class != platform.ClassBulk {
