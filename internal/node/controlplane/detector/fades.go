@@ -55,11 +55,12 @@ func (h *fadeHistory) deleteExpired(now time.Duration) {
 	*h = slices.DeleteFunc(*h, func(sample silenceSample) bool { return sample.hasExpired(now) })
 }
 
-// estimateTimeout returns a tenth more than the longest usual silence, or 0 if too few nodes have been silent.
+// estimateTimeout returns a tenth more than the longest usual silence, or 0 if too few nodes have been silent. safeTimeout
+// adds a margin for the small number of samples.
 //
 // It disregards the silences far above the median, which are outages. It also disregards the nodes with the very
 // longest ones, at least one, so that one bad radio does not slow every failover.
-func (h fadeHistory) estimateTimeout(presentTimeout time.Duration) time.Duration {
+func (h fadeHistory) estimateTimeout(presentTimeout time.Duration) (timeout, safeTimeout time.Duration) {
 	durations := slices.Repeat([]time.Duration{presentTimeout}, priorSampleCount)
 	for _, sample := range h {
 		durations = append(durations, sample.duration)
@@ -75,12 +76,13 @@ func (h fadeHistory) estimateTimeout(presentTimeout time.Duration) time.Duration
 	descending := slices.SortedFunc(maps.Values(longestByNode), func(a, b time.Duration) int { return cmp.Compare(b, a) })
 	outlierCount := 1 + min(len(fades)/samplesPerOutlier, len(descending)/4)
 	if outlierCount >= len(descending) {
-		return 0
+		return 0, 0
 	}
 	longest := descending[outlierCount]
 	// Few samples understate the longest fade, by about this much if the durations are uniform.
 	samplingMargin := 2 * max(0, longest-minToleratedFade) / time.Duration(len(fades))
-	return min(longest*11/10+samplingMargin, fades.estimateRecentTimeout())
+	limit := fades.estimateRecentTimeout()
+	return min(longest*11/10, limit), min(longest*11/10+samplingMargin, limit)
 }
 
 // estimateRecentTimeout returns a timeout that outlasts the recent samples, with a margin for their small number.

@@ -1,6 +1,7 @@
 package detector
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,7 +11,8 @@ import (
 
 const (
 	// learnerSubject ranks the voters that learn the fade timeout. No node can have this name.
-	learnerSubject = "/fades"
+	learnerSubject         = "/fades"
+	minLoweringSampleCount = 8
 	// Samples have ceased when none has arrived for quietGapCount times their mean gap, and for minQuietDuration.
 	quietGapCount    = 10
 	minQuietDuration = 30 * time.Second
@@ -66,7 +68,24 @@ func (l *fadeLearner) addSample(name string, duration time.Duration) {
 	l.reviewTimeout(now)
 }
 
-// reviewTimeout proposes another fade timeout if the estimate is a twentieth above the present one, or a tenth below it.
+// chooseTimeout overshoots when it raises the timeout, because longer fades will probably follow. It removes the excess when
+// enough samples have stayed below it.
+func (l *fadeLearner) chooseTimeout(current time.Duration) time.Duration {
+	timeout, safeTimeout := l.history.estimateTimeout(max(current, l.timing.getBaseline()))
+	switch {
+	case timeout > current:
+		return safeTimeout
+	case len(l.history) < minLoweringSampleCount:
+		return current
+	}
+	longest := slices.MaxFunc(l.history, func(a, b silenceSample) int { return cmp.Compare(a.duration, b.duration) })
+	if len(l.history) < recentSampleCount { // Too few to take the longest for an outlier.
+		return min(current, longest.duration*11/10)
+	}
+	return min(current, safeTimeout, longest.duration*11/10)
+}
+
+// reviewTimeout proposes another fade timeout if it differs from the present one by more than a twentieth.
 func (l *fadeLearner) reviewTimeout(now time.Duration) {
 	rank := slices.Index(listFadeLearners(l.state), l.env.Self.Name)
 	if rank < 0 {
@@ -75,10 +94,7 @@ func (l *fadeLearner) reviewTimeout(now time.Duration) {
 	}
 	l.history.deleteExpired(now)
 	current := l.state.FadeTimeout()
-	expected := l.history.estimateTimeout(max(current, l.timing.getBaseline()))
-	if len(l.history) < recentSampleCount { // Two samples can justify a longer timeout, but not a shorter one.
-		expected = max(expected, current)
-	}
+	expected := l.chooseTimeout(current)
 	// Fades below half the timeout are not reported, so the absence of samples justifies no shorter value than that.
 	if l.allSamples.hasCeased(now) || l.longSamples.hasCeased(now) {
 		quietSince := l.longSamples.quietSince
@@ -93,7 +109,7 @@ func (l *fadeLearner) reviewTimeout(now time.Duration) {
 	if expected <= minToleratedFade {
 		expected = 0
 	}
-	if rank > 0 || l.isProposing || !l.state.HasProtocol4() || expected >= current-current/10 && expected <= current+current/20 {
+	if rank > 0 || l.isProposing || !l.state.HasProtocol4() || (expected-current).Abs() <= current/20 {
 		return
 	}
 	l.isProposing = true
