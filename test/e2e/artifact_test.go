@@ -175,13 +175,17 @@ func TestBadArtifactsFailWithTheirLine(t *testing.T) {
 
 func TestStageThatFitsNoNodeIsRefused(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3)
+	c := newCluster(t)
+	c.startDev("--nodes", "3", "--", "--disk-limit", "64MiB")
 	for _, name := range []string{"first", "second"} { // Zeros take their space only when they are unpacked.
-		require.NoError(t, os.Truncate(c.writeFile(name, name), 1100<<20))
+		require.NoError(t, os.Truncate(c.writeFile(name, name), 40<<20))
 	}
 	const pipeline = "name: large\nstages:\n  - {name: run, command: [./run], artifacts: [%s]}\n"
 	path := c.writeFile("large.yaml", fmt.Sprintf(pipeline, "{path: ./first}, {path: ./second}"))
-	c.requireFailure(`TOO_LARGE.*stage "run": its artifacts need 2\.\d GiB.*disk-limit.*2\.0 GiB`, "", "pipeline", "submit", path)
+	c.requireFailure(`TOO_LARGE.*stage "run": its artifacts need 80 MiB.*disk-limit.*64 MiB`, "", "pipeline", "submit", path)
+
+	writeRandomFile(t, c.getPath("first"), 30<<20, 1)
+	c.requireFailure(`line 3: artifact .*first.*TOO_LARGE.*needs 83 MiB.*64 MiB`, "", "pipeline", "submit", path)
 }
 
 func TestUploadResumesAfterTheLossOfItsNode(t *testing.T) {

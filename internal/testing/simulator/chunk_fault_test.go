@@ -219,7 +219,7 @@ func TestTreeIsReplicatedAgainAfterAForcedRecovery(t *testing.T) {
 	require.ElementsMatch(t, survivors, withCopy)
 }
 
-// The faults leave the disks of two holders alone, which is what the guarantee requires.
+// The faults leave the disks of two copies alone, which is what the guarantee requires.
 func TestTreeReachesAllUsersUnderRandomFaults(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(8) {
@@ -230,8 +230,16 @@ func TestTreeReachesAllUsersUnderRandomFaults(t *testing.T) {
 			c.isDropped = func(packet sim.Packet) bool {
 				return (packet.Service == platform.ServiceChunk || packet.Service == platform.ServiceArtifact) && c.World.DrawChance(0.03)
 			}
+			restarted := c.World.Hosts()[1+random.IntN(8)]
+			c.World.After(c.World.DrawDuration(2*time.Second), func() {
+				restarted.Crash()
+				c.World.After(c.World.DrawDuration(2*time.Second), restarted.Start)
+			})
 			c.uploadTree("n1", tree)
-			keptDisks := c.listHolders(tree)[1:]
+			c.World.RunFor(4 * time.Second)
+			withCopy, _ := c.listTreeCopies(tree)
+			require.GreaterOrEqual(t, len(withCopy), 3)
+			keptDisks := withCopy[:2]
 			c.deployTree(6, tree)
 			for range 12 {
 				host := c.World.Hosts()[random.IntN(9)]
