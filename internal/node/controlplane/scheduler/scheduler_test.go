@@ -2,8 +2,10 @@ package scheduler
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -293,4 +295,19 @@ func TestTaskIsAssignedOnceWhenItsStandbyFailsWithItsOwner(t *testing.T) {
 		require.True(t, fleet.areAllTasksProtected())
 		require.Equal(t, task.Epoch+controlstate.BallotRange, fleet.getTask(task.ID).Epoch, "seed %d", seed)
 	}
+}
+
+func TestAssignmentIsLoggedWithItsExecutedEpoch(t *testing.T) {
+	t.Parallel()
+	fleet := startSurveyFleet(t, 1)
+	task, shared := fleet.listTasks()[0], *fleet.schedulers[fleet.Hosts()[0].Name].view
+	var output strings.Builder
+	shared.env.Logger = slog.New(slog.NewTextHandler(&output, nil))
+	outdated := *task
+	outdated.Epoch, outdated.Witnesses.Generation = 0, 0
+	assign := controlstate.Assign{Task: task.ID, Epoch: task.Epoch, Owner: fleet.getNode(task.Standby).Member}
+	require.Equal(t, []error{nil}, fleet.Authority.Apply(assign))
+	fleet.RunFor(50 * time.Millisecond)
+	shared.logAssignment(&outdated, assign, true)
+	require.Contains(t, output.String(), fmt.Sprintf("epoch=%d ", task.Epoch+controlstate.BallotRange))
 }

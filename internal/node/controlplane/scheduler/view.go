@@ -108,7 +108,12 @@ func (v *view) newPlanner() *placement.Planner { return placement.NewPlanner(v.s
 
 // logAssignment writes the trace event of an Assign that has executed. Its task was previous before.
 func (v *view) logAssignment(previous *controlstate.Task, assign controlstate.Assign, isPlanned bool) {
+	// The previous owner may have renewed its range of ballots since previous was read, which raises the epoch.
+	assigned, found := v.state.Task(previous.ID)
+	if !found || assigned.Owner != assign.Owner {
+		assigned = v.state.PredictAssignment(previous, assign)
+	}
 	v.env.Logger.Info("task assigned",
-		"task", previous.ID.String(), "epoch", v.state.PredictAssignment(previous, assign).Epoch,
+		"task", previous.ID.String(), "epoch", assigned.Epoch,
 		"node", assign.Owner.Name, "previous", previous.Owner.Name, "planned", isPlanned)
 }
