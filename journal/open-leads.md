@@ -22,8 +22,6 @@
 - In HANG-90's case, the senders' nodes also grew, to 750 MiB. Keyed timers on a full disk ran at about 250 steps a second.
 - During a replacement of the whole fleet on small disks, a log of 27 MB stayed under-replicated for over 90 s, and its status gave no reason (one run).
 - A `pipeline resume` may still stop a task that waits for an undone change, while its code starts, it is unplaced, or its owner does not answer (HANG-93).
-- An empty log may stay `data_unavailable` after a forced recovery, if its only surviving replica is a follower that no write had reached, and was chosen by an
-  owner of an earlier release or during a replacement of witnesses (LOSS-46).
 - A `consume` without `--follow` may get `NOT_FOUND` after it has read results, if a first response arrives after the deletion of all its tasks (LOSS-48).
 - `state export` is refused for a task that another update has stopped after a forced recovery, although its log is intact (HANG-93).
 - After a fault of a spool's disk, discarding held spools instead of releasing them kept raising loss reports, also for later producer names.

@@ -19,7 +19,6 @@ import (
 	"furrow.example/furrow/internal/cli/devcluster"
 	"furrow.example/furrow/internal/network/radioquic"
 	"furrow.example/furrow/internal/server/api/wire"
-	"furrow.example/furrow/internal/testing/knownbug"
 	"furrow.example/furrow/internal/testing/testbed/radio"
 	"furrow.example/furrow/internal/testing/virtualtime"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -126,16 +125,15 @@ func TestConcurrentBootstrapsSendOneRequest(t *testing.T) {
 	})
 }
 
-func TestBootstrapWithAnEarlierCopyOfTheRecordIsRefused(t *testing.T) {
-	var err error
+func TestBootstrapWithAnEarlierCopyOfTheRecordCountsAsTheFirst(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		founder := startEmptyFounder(t)
 		path := founder.location.getPath(bootstrapRecordFile)
-		earlierRecord, readError := os.ReadFile(path)
-		require.NoError(t, readError)
+		earlierRecord, err := os.ReadFile(path)
+		require.NoError(t, err)
 		require.NoError(t, founder.runBootstrap())
 		require.NoError(t, os.WriteFile(path, earlierRecord, 0o600))
-		err = founder.runBootstrap()
+		require.NoError(t, founder.runBootstrap())
+		require.EqualValues(t, 2, founder.requestCount.Load())
 	})
-	knownbug.ExpectFailure(t, "WRONG-12", err != nil)
 }

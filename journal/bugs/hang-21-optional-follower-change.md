@@ -17,8 +17,12 @@ therefore commits on the old and the new followers together. A successor fences 
 **Third fix.** A model developer followed a lead: quotas and reservations omitted the former followers. A backlog filled such a disk beyond its capacity,
 and cursors waited behind the entries that it refused. Both now include every follower that receives entries. While the manifest is overdue, a full former follower thus throttles the log.
 
-**Open, and no fix is possible.** If a former follower is unreachable too, the task waits until it or a witness majority returns. The owner cannot
+**No fix is possible for the rest.** If a former follower is unreachable too, the task waits until it or a witness majority returns. The owner cannot
 distinguish that from a partition in which the witnesses never stored the new manifest, and a successor has fenced only that follower. A commit
-there would be lost (`TestSuccessorThatFencesOnlyAFormerFollowerStopsTheOwner`). `TestOwnerCommitsWithoutItsFormerFollowerAndMostWitnesses` is the expected failure.
+there would be lost (`TestSuccessorThatFencesOnlyAFormerFollowerStopsTheOwner`). `TestOwnerWaitsForItsFormerFollowerOrMostWitnesses` requires the wait.
 
 **Tests.** `TestOptionalFollowerChangeWaitsForWitnesses` and `former_followers_test.go` in `replog`.
+
+## Independent review
+
+An independent model reviewer agreed that this is [inherent](../../docs/guarantees.md#inherent-limits).

@@ -23,3 +23,7 @@ other nodes on O's side know of it could tell them apart, and that would end the
 **Cost.** Such a restart stalls the log for 7 s.
 
 **Tests.** `TestRestartedWitnessCompletes…`, `TestRolledBackWitnessDoesNotCompleteABareMajority` and `TestBareMajorityOfAnOddSetCountsAPromptRestart` in `replog`.
+
+## Independent review
+
+An independent model reviewer agreed that this is [inherent](../../docs/guarantees.md#inherent-limits). `TestBareMajorityOfAnOddSetDoesNotCountASlowRestart` requires the wait.

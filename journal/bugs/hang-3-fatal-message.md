@@ -29,3 +29,11 @@
   program which blocks before `agent.Main` never falls back.
 - **Start check:** a tester of this fix ended seven of nine nodes with one repeated update. The check now uses a child process, and the node
   only after 5 s (`TestStartCheckRunsAHandlerInTheNodeOnlyIfItsProcessBlocks`). A slower factory thus needs 5 s more of `--timeout`.
+
+## Independent review
+
+An independent model reviewer did not accept this as inherent. The first lost owner is, because nobody knows of the error before it. The unbounded part is not: the log shows that
+consecutive owners were lost without committing the next input, however long each lived.
+
+Sketch of a fix: isolate the handler after two such owners, whatever their lifetime. A false positive under churn costs only a child process, and no attempt.
+`agent.Run` could take a command that starts the handler's process.

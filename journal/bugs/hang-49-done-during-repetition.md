@@ -24,3 +24,7 @@ one, which takes state proportional to N. The messages are trimmed, and existing
 
 The client also cannot tell a caller that waits for `done` from one that waits for its input. A timeout would give the first an error, with which it still could
 not finish, and would break the second, which works today.
+
+## Independent review
+
+An independent model reviewer agreed that this is [inherent](../../docs/guarantees.md#inherent-limits). `TestRepeatedMessageCompletesOnlyWithTheLastStoredOne` requires the documented behavior.

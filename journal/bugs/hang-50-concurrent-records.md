@@ -24,3 +24,7 @@
   `rand()` then advanced the logged generator. As in `005bf5f`, such threads now get unlogged numbers while the handler records
   (`test_recorded_function_may_draw_numbers_in_existing_threads`). Dates, decimals, UUIDs and large payloads now tell calls apart too.
 - **Gap:** an executor job from before the first `record` was not recognized. A stateful task now installs the wrappers at its start.
+
+## Independent review
+
+An independent model reviewer agreed that this is [inherent](../../docs/guarantees.md#inherent-limits). Both cases make the state depend on the order of threads, which no log has. Their tests now require that the divergence is detected.

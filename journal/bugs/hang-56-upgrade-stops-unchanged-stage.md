@@ -10,3 +10,7 @@
   that release logged no checksum.
 - **Remedy:** set the `replays_revision` that the status names; nothing is lost. To avoid the stop, let all tasks run after the
   last update and before the upgrade.
+
+## Independent review
+
+An independent model reviewer agreed that this is [inherent](../../docs/guarantees.md#inherent-limits). It has no test, because no node can write such a log any longer.

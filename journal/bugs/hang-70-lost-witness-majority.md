@@ -1,6 +1,6 @@
 # HANG-70: a task without most witnesses cannot replace a replica, even with a quorum
 
-**Found by** the model developer of the [prepared takeover](../decisions/prepared-takeover.md), as its cost. It is open.
+**Found by** the model developer of the [prepared takeover](../decisions/prepared-takeover.md), as its cost.
 
 **Symptom.** A task that has lost most of its witnesses and one replica waits for either to return.
 
@@ -11,4 +11,8 @@ without a quorum, so they commit there. The side with the quorum cannot tell tha
 
 **Narrowed.** A follower that returns without a restart [resumes the log](hang-21-optional-follower-change.md).
 
-**Test.** `TestFollowerIsReplacedWithAQuorumButWithoutMostWitnesses` in `replog` is the expected failure.
+**Test.** `TestFollowerIsNotReplacedWithAQuorumButWithoutMostWitnesses` in `replog` requires the wait, and its end.
+
+## Independent review
+
+An independent model reviewer agreed that this is [inherent](../../docs/guarantees.md#inherent-limits). It follows from the promise of failover without a quorum.

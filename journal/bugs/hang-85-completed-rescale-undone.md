@@ -12,3 +12,10 @@
 because its first inputs are gone. Starting it after that gap would silently drop those inputs' effects on its state and outputs, so it stays stopped.
 
 **Tests.** `TestCompletedAndUndoneRescaleCanBeRepeated` and `TestUndoneAdditionOfAStageCanBeRepeatedAfterATrim` (expected failures).
+
+## Independent review
+
+An independent model reviewer did not accept this as inherent. The returning nodes still have the logs of the new tasks, and the operator can accept the gap of an added stage.
+
+Sketch of a fix: keep the logs of a discarded generation until the operator deletes them, and let `state export` read one, so that an import restores the stage.
+For an added stage, let an update with `--discard-state` start it after the gap.

@@ -68,7 +68,7 @@ and lost 100 messages without a report. The cluster cannot tell that from a repl
 ## What remains, and why
 
 A lost disk whose first producer started out of range. To every other node, its history equals that of a node that never spools, so a report would have to follow every wipe
-(`TestReplacedDiskWhoseFirstProducerStartedOutOfRangeIsReported`, an expected failure).
+(`spool_limits_test.go`).
 
 A copy and its restore within one absence. Take two histories that differ only in whether messages were spooled between the two. After the restore, every disk
 and every process is the same in both, unless the producer has kept its count elsewhere. A report would therefore have to follow every restart. Damage that erases both
@@ -79,3 +79,8 @@ commits is such a restore.
 Seeds 40497 and 40750 of `TestSpoolUnderRandomFaults` delivered a message twice. The upload had started after the first commit, the node stopped before its answer, its disk lost
 the batch, and the client's retry looked new. The upload now waits for the second commit (`TestUploadDoesNotPrecedeTheAnswerToItsClient`). A lost answer could always
 do the same, so a run's first request after a restart of the node now counts as a repetition (`TestRetryOfAnUploadedRequestAfterARollbackIsHeld`).
+
+## Independent review
+
+An independent model reviewer agreed that this is [inherent](../../docs/guarantees.md#inherent-limits). The contact of 5 s could be shorter, at the cost of more marks, but the case without any contact would remain.
+The tests now also require that the producer's count exposes both losses.

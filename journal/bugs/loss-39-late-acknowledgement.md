@@ -39,3 +39,8 @@ refuses it if it has no cursor. That satisfied this test, and stopped a suspende
 - An update before protocol 3 passes on no consumers, and an unfinished inheritance must accept every consumer, so that they continue without a quorum.
 
 A running consumer that fails is worse than a cursor that returns, so the change was undone.
+
+## Independent review
+
+An independent model reviewer found the fix complete with a quorum, but not without one: the proposal exists only on the node that served the deletion.
+That remainder loses nothing, so its row is [OTHER-36](other-36-deletion-record-lost.md).

@@ -32,3 +32,8 @@ The window remains for an owner of an earlier release, and while the witnesses a
 
 **Tests.** `TestTaskWithADeletedLogStopsAfterAForcedRecovery` in `internal/testing/simulator`; `TestDeletedLogStaysUnavailableAcrossFailoversAndRestarts` and
 `TestSalvageIgnoresUnrestartedReplicasThatHaveDeletedTheLog` in `replog`.
+
+## Independent review
+
+An independent model reviewer agreed that both remainders are limits of [forced recovery](../../docs/guarantees.md#forced-recovery), by reading. The survivors cannot tell an undone task from one
+that never ran, nor an unreached follower from one that has deleted its log. The report names the first, and the second ends with an explicit error.

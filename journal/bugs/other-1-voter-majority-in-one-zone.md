@@ -19,7 +19,11 @@ three with four, whatever the size of the fleet.
 
 **What remains.** No fix is possible in two cases, because quorums must intersect. If only two nodes are outside a zone, that zone must be
 a quorum to tolerate their loss. If all preferred nodes are in one zone, it must be a quorum for the night, when the others are off. In neither case can the
-nodes outside it be a quorum too. Both are expected failures in `scheduler/zone_majority_test.go`.
+nodes outside it be a quorum too. Both have tests in `scheduler/zone_majority_test.go`.
 
 **Tests.** `TestNoZoneGetsTheMajorityOfVoters`, `TestPreferredVotersOfSeveralZonesGiveNoZoneTheMajority`, `TestUnequalZonesGetTheMostVotersThatSurviveAZoneLoss` and
 `TestReplacementOfADegradedVoterGivesNoZoneTheMajority`.
+
+## Independent review
+
+An independent model reviewer agreed that this is [inherent](../../docs/guarantees.md#inherent-limits).

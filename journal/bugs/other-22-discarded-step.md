@@ -8,3 +8,8 @@ A task of any kind is also restarted to [split a batch](hang-77-batch-exceeds-di
 
 **Rejected, without an implementation.** A checkpoint before each step that might not fit would be one before every step, because the size of outputs is unknown.
 A second instance could replay the log and take the checkpoint. It needs twice the memory, and runs the same replay as the restart; it would save only the second run of one uncommitted step.
+
+## Independent review
+
+An independent model reviewer did not accept this as inherent. The second instance above is a fix, with a cost in memory. Writing the step's outputs
+only after that instance's checkpoint has freed the log would spare the second run.

@@ -10,3 +10,8 @@
   A fix needs a replicated value that is overwritten in place. None was attempted.
 - **Tests.** `TestFailoverKeepsTimerProgressOnDisksWithoutFreeSpace` is an expected failure.
   `TestFailoverKeepsTimerProgressOnDisksWithLittleFreeSpace` passes with 32 KiB free.
+
+## Independent review
+
+An independent model reviewer did not accept this as inherent. The owner knows the elapsed time. Sketch of a fix: each replica keeps it in one preallocated
+record for each log, which a write replaces, and a failover takes the highest value.

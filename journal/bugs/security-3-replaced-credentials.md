@@ -14,3 +14,11 @@
 **Why the limit remains.** Mounts and Landlock rules attach to existing files, so neither can hide a future name while they allow other new
 names in that directory. A writable copy of the directory would silently drop the files that tasks create there, and a read-only one would
 stop tasks that work today. The packaged layout passes the test as an unprivileged user too.
+
+## Independent review
+
+An independent model reviewer did not accept this as inherent. It is a choice to let tasks create files beside the credentials, and the default of `--credentials` is in such a directory.
+
+Sketch of a fix: always give a task the fixed, read-only copy of that directory's entries, as for a directory of root. Existing entries, including its working directory,
+stay writable. A task that creates a file directly in that directory then gets `EROFS`, which needs an upgrade step. For the data directory, which is the
+default, no documented program does so, so that half can come first.

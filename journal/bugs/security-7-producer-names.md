@@ -18,3 +18,11 @@ documented use of a publish token would fail.
 **Limit.** A token without prefixes is one for the whole fleet. `token create` says so.
 
 **Test.** `TestPublishTokenUsesOnlyItsOwnProducers`.
+
+## Independent review
+
+An independent model reviewer found the fix incomplete, and restored the row and its expected failure (`TestDefaultPublishTokenCannotUseTheProducerOfAnotherToken`).
+The original reproducer still succeeds, because the safe form is an option.
+
+Sketch of a fix: `token create --role publish` requires `--producer PREFIX` or `--any-producer`, as a `read` token needs `--consumer`. Issued tokens keep working,
+so only scripts that create tokens need an upgrade step.

@@ -90,3 +90,8 @@ pipeline's spool, a producer that repeats under the same name can be held up to 
 **Limits.** Beyond 256 names on one node and stage, an evicted name is protected only if its repetition sets `mayRepeat`, as the manual requires. `005bf5f` has stored no names at all.
 
 **Tests.** `spool_client_positions_test.go`. Its random test passed 150 seeds, and fails without the positions.
+
+## Independent review
+
+An independent model reviewer found the fix complete for clients that follow the manual, by reading. What remains takes a client that repeats without `mayRepeat`
+and a name that 256 later ones have evicted, or a name that only `005bf5f` has uploaded. The manual states both.

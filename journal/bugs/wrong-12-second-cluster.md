@@ -42,5 +42,9 @@ Writing them at the start was rejected: a script that retries until its node is 
 ## What remains, and why
 
 Take a copy of the directory from before the bootstrap, or a Go program without `EarlierAddresses`, and a wiped node that reaches no other. Every party then has the inputs
-of the first bootstrap, which must succeed, so no program can refuse them. Expected failures: `TestBootstrapWithAnEarlierCopyOfTheRecordIsRefused` for the client, and
-`TestWipedIsolatedFounderRefusesAnotherBootstrap` for the node.
+of the first bootstrap, which must succeed, so no program can refuse them. Tests: `TestBootstrapWithAnEarlierCopyOfTheRecordCountsAsTheFirst` for the client, and
+`TestWipedIsolatedFounderAcceptsABootstrapLikeANewNode` for the node.
+
+## Independent review
+
+An independent model reviewer agreed that this is [inherent](../../docs/guarantees.md#inherent-limits). Requiring `EarlierAddresses` would not help, because a first bootstrap has none.

@@ -39,5 +39,10 @@ catches up on more than 2,048 commands between the probe and the proposal.
 
 A request without the epoch of its first attempt: that of an earlier release, or a new call with only the caller's own id. After the eviction it differs from a new request in nothing but
 an arbitrary string. Separating them takes the set of all ids, which grows without bound in each snapshot, and refusing both stops those clients
-(expected failure: `TestRetryWithoutAnEpochIsRecognizedAfterManyOtherRequests`). The same holds for a request that executed before protocol 3, while some nodes could not store or check an epoch;
+(`TestRetryWithoutAnEpochIsRecognizedUntilItsIDIsEvicted`). The same holds for a request that executed before protocol 3, while some nodes could not store or check an epoch;
 that ends with the first eviction of a later configuration. Until then the scope of an id is also the old one, because all nodes must recognize a retry.
+
+## Independent review
+
+An independent model reviewer agreed that this is [inherent](../../docs/guarantees.md#inherent-limits). A node could refuse an id without an epoch once it has evicted one. But a caller that kept only its id
+would then fetch a current epoch, and its retry would again equal a new request.

@@ -25,3 +25,7 @@ task has logged a step would have refused the new tasks of a rescale. Tests: `Te
 
 **Counters of results.** A program of protocol 3 that numbers its results instead of its steps gives a surplus result the next step's number, and so has this bug.
 The manual now excludes that explicitly. Both SDKs count once per step. A token that the program must copy would enforce it, but would change every implementation for a program that has two defects at once.
+
+## Independent review
+
+An independent model reviewer agreed that this is [inherent](../../docs/guarantees.md#inherent-limits). That concerns stored programs of versions 1 and 2.

@@ -45,3 +45,14 @@
   so both counted in ordinary updates: 79 histories had a wrong count instead of 9 at that time, and `TestConsumerThatFirstSubscribesDuringARescaleIsToldOnce` got 20 for 10.
 - **Updates that overlap, or several replaced stages.** The tasks answer at different times, and a report or the deletion of a stage may come between their answers.
   A count is then missing, or is included twice (3 of those 4). An exact count needs one snapshot of all tasks, which needs a quorum.
+
+## Independent review
+
+An independent model reviewer did not accept this as inherent. The new task knows that its inheritance is incomplete, and later knows the count, which `consumer list` shows. Only the consumer is not told.
+
+Sketch of a fix:
+
+- A reply to a subscription says `is_missed_count_partial` while the inheritance is incomplete, and the clients warn of that.
+- When the reports are complete, the task sends the count on the open subscription. It stores whether the consumer has received it, because today the first acknowledgement ends the report.
+- A count names the deleted task that it stands for, and clients sum by that name. Two tasks may then report the same results, so the old one can count until it is deleted,
+  and overlapping updates need no common snapshot.

@@ -87,3 +87,35 @@ An independent model checker judged these, and saw a test fail without each fix.
 | `TestBatchThatExceedsTheDiskRunsInSmallerOnes` | After the fix of OTHER-30 it reached no discard, so it has more small messages, and requires one. | As strict. |
 
 No test fails without the condition on a lagging log in `takeBatch`.
+
+## Changes after `bbb3013`
+
+An independent model reviewer read every changed line of an existing test, checker or scenario. The verdicts are by reading unless they give a result.
+
+These had become weaker.
+
+| Test | What was lost | Now |
+| --- | --- | --- |
+| `TestRecoveredNodeReceivesOneTaskAtATime` | Its fades. With them it fails: one fade causes a failover, which suspends the rebalancing for a minute by design. | It also runs with fades, for that minute longer, and passes the same assertions. |
+| `TestConcurrentPlansSpread…` | A mean replaced the maximum of 8, so nothing bounded the worst case. | The 80th percentile must be at most 8, and the maximum 10. That is **still weaker**: 3 of 30 seeds reach 9. Its author measured that 11% of seeds exceeded 8 before, too. |
+| `TestPublishTokenCannotUseTheProducerOfAnotherToken` | It was deleted as fixed, but its replacement uses a new option. The original still fails. | Restored, with the row [SECURITY-7](../bugs/security-7-producer-names.md). |
+| `TestUnchangedCodeReplaysAfterAnUpdateInProtocolVersion1`, `TestLateSurplusResultOfVersion2IsRefused` | Two expected failures were deleted, although stored data can still show HANG-56 and WRONG-25. | Both are documented limits, without a test. |
+
+| Test | Verdict |
+| --- | --- |
+| `TestEveryBatchWithEffectsHasAChecksum`, `slow_batch_test.go`, the former expected failures of WRONG-4, 11 and 14, LOSS-13, 39, 40 and 43, and OTHER-30 and 32 | Stricter. |
+| The rolling upgrade | Stricter in its faults, and from `bbb3013` only. It no longer checks the versions in `node list`, or updates stateful code while releases are mixed. |
+| `TestOutageAcrossALostQuorum…`, `TestGraphChangesUnderRandomFaults` | Stricter: six seeds, and more of the rarest events. |
+| `TestStandbysOfANodeCatchUpInTurn` | As strict for catch-ups: their exact count is unchanged, and every remaining standby must be hot. It no longer limits the roles that the scheduler moves. That bound fails now, with 2 of 6. |
+| `TestTwoRolledBackVoters…`, `TestRequestsOfAWaitingProducer…`, `TestUpdateIsRetryableWhileAnOwner…`, `TestFatalFactory…`, `steplog`'s random records | As strict. Each now establishes the premise that it had assumed. |
+| `requireRecovery` in `replog` | As strict: the same 10 s now also cover the restoration of a damaged entry. |
+| The tests of oversized batches, and of a log without checksums | As strict. A wrapper produces what older programs and releases still produce, and the new behavior has its own tests. |
+| The planted defect in a spilled page | As strict, and independent of the seed. It no longer shows that the random trials can catch that defect. |
+| The testbed's overdue messages, and its reporter of a running task | As strict. A late message still fails the run, as Liveness. |
+| `TestOutagesThatEndDoNotInflateTimeout`, and two tests of the estimator | Justified: fades of up to 3 s must now be learned. Longer or rare outages still may not raise the timeout. |
+| `TestWitnessesOfAllLogsAreReplacedByOneProposal` | Justified: 9 of 11 witnesses are no longer urgent, which has its own test. |
+| Two deleted tests of consumers without epochs; the safe forms in `gateway`, the simulator's clients and the JSON driver | Justified by the refusals of LOSS-13, LOSS-43 and WRONG-14. A task that was created after a forced recovery refuses such a consumer too, although it has replaced nothing. |
+| Six tests of held repetitions, now at protocol 3; `TestSpooledCountOfADeletedPipeline…` | Justified by the fixes of WRONG-11 and LOSS-40. Protocol 4 has its own tests, also of an evicted position. |
+| `TestSlowStageIsLateByItsBacklog`, the limit of artifacts, format numbers, the timer of protocol 1 | Justified: exact values of new behavior, or a unit test of stored data. |
+| Tests of mixed clusters with protocols 1 and 2 | Justified: such nodes are refused. |
+| The Makefile | Every package still runs. `internal/node` runs without the race detector, and has no goroutine; the simulator's trials with it remain. 32-bit runs are new. |

@@ -164,12 +164,11 @@ assert concurrent.futures.ThreadPoolExecutor().submit(furrow._record_scope.is_in
         driver.fail_over()
         self.assertEqual(expected, driver.state)
 
-    @unittest.expectedFailure  # The known issue HANG-50.
-    def test_equal_records_repeat_in_another_order(self):
-        self.check_replay_in_reverse_order([Sensor("north"), Sensor("north")])
+    def test_equal_records_in_another_order_are_a_divergence(self):
+        with self.assertRaisesRegex(AssertionError, "another state"):
+            self.check_replay_in_reverse_order([Sensor("north"), Sensor("north")])
 
-    @unittest.expectedFailure  # The known issue HANG-50.
-    def test_random_module_repeats_during_the_record_of_another_thread(self):
+    def test_random_module_during_the_record_of_another_thread_is_a_divergence(self):
         @furrow.stateful(list)
         def draw_number(context, numbers, message):
             has_drawn = threading.Event()
@@ -182,7 +181,8 @@ assert concurrent.futures.ThreadPoolExecutor().submit(furrow._record_scope.is_in
 
         driver = Driver(draw_number)
         driver.process("")
-        driver.fail_over()
+        with self.assertRaisesRegex(AssertionError, "another state"):
+            driver.fail_over()
 
 
 @dataclasses.dataclass(frozen=True)

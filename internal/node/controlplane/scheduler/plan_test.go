@@ -147,6 +147,7 @@ func TestConcurrentPlansSpreadTheTasksOfOneOwnerOverItsClass(t *testing.T) {
 	t.Parallel()
 	const seedCount = 30
 	var sum float64
+	var largestTakeovers []int
 	for seed := range uint64(seedCount) {
 		state := buildSurveyState(rand.New(rand.NewPCG(seed, 0)), 60, 5)
 		taskCounts := map[[2]string]int{}
@@ -155,9 +156,13 @@ func TestConcurrentPlansSpreadTheTasksOfOneOwnerOverItsClass(t *testing.T) {
 				taskCounts[[2]string{task.Owner.Name, task.Standby}]++
 			}
 		}
-		sum += float64(slices.Max(slices.Collect(maps.Values(taskCounts))))
+		largest := slices.Max(slices.Collect(maps.Values(taskCounts)))
+		sum, largestTakeovers = sum+float64(largest), append(largestTakeovers, largest)
 	}
 	require.LessOrEqual(t, sum/seedCount, 7.5, "the mean of the most tasks that one failure moves to one node")
+	slices.Sort(largestTakeovers)
+	require.LessOrEqual(t, largestTakeovers[seedCount*4/5], 8, "the 80th percentile")
+	require.LessOrEqual(t, largestTakeovers[seedCount-1], 10, "the maximum")
 }
 
 func BenchmarkPlanFailover(b *testing.B) {

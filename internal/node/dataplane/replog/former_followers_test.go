@@ -11,7 +11,6 @@ import (
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
 	"furrow.example/furrow/internal/platform/sim"
-	"furrow.example/furrow/internal/testing/knownbug"
 )
 
 func (o *testOwner) startChangeTo(spare string) {
@@ -121,16 +120,15 @@ func TestBacklogLeavesSpaceOnTheDiskOfAFormerFollower(t *testing.T) {
 	require.False(t, owner.log.isSegmentDurable())
 }
 
-func TestOwnerCommitsWithoutItsFormerFollowerAndMostWitnesses(t *testing.T) {
+func TestOwnerWaitsForItsFormerFollowerOrMostWitnesses(t *testing.T) {
 	t.Parallel()
 	c, owner, former := startChangeWithoutWitnesses(t)
 	c.Isolate(former)
 	owner.appendEntries(1, 100)
 	c.RunFor(30 * time.Second)
-	hasCommitted := owner.commitIndex == owner.log.LastIndex()
+	require.Less(t, owner.commitIndex, owner.log.LastIndex())
 	c.Heal()
 	owner.waitUntilCommitted(10 * time.Second)
-	knownbug.ExpectFailure(t, "HANG-21", hasCommitted)
 }
 
 func TestFormerFollowerThatWasWrittenToIsReleased(t *testing.T) {

@@ -81,8 +81,20 @@ func runFleetFault(t *testing.T, definition *scenario.Scenario, fault scenario.F
 func TestRecoveredNodeReceivesOneTaskAtATime(t *testing.T) {
 	t.Parallel()
 	definition := loadTinyScenario(t)
-	definition.Duration, definition.Pipelines[0].Count, definition.Pipelines[0].InputRate = 50*time.Second, 15, 30
-	definition.Network.Fades = nil // One in a few hundred causes a failover, which suspends the rebalancing for a minute.
+	definition.Duration, definition.Network.Fades = 50*time.Second, nil
+	checkAssignmentsToARecoveredNode(t, definition)
+}
+
+// One fade in a few hundred causes a failover, which suspends the rebalancing for a minute.
+func TestRecoveredNodeReceivesOneTaskAtATimeDespiteFades(t *testing.T) {
+	t.Parallel()
+	definition := loadTinyScenario(t)
+	definition.Duration = 50*time.Second + time.Minute
+	checkAssignmentsToARecoveredNode(t, definition)
+}
+
+func checkAssignmentsToARecoveredNode(t *testing.T, definition *scenario.Scenario) {
+	definition.Pipelines[0].Count, definition.Pipelines[0].InputRate = 15, 30
 	var assignmentTimes []time.Duration
 	runExperiment(t, definition, func(e *experiment.Experiment) {
 		name, fault := roles[0].selectNodes(e)[0], grayFaults[1].Fault

@@ -3,22 +3,24 @@ package control
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
-	"furrow.example/furrow/internal/testing/knownbug"
 )
 
 // The request is that of a client without a record of the first bootstrap.
-func TestWipedIsolatedFounderRefusesAnotherBootstrap(t *testing.T) {
+func TestWipedIsolatedFounderAcceptsABootstrapLikeANewNode(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 3, 3)
 	c.Host("n0").WipeDisk()
 	c.Isolate("n0")
 	c.startNodes("n0")
-	knownbug.ExpectFailure(t, "WRONG-12", c.bootstrap("n0") != nil)
+	require.NoError(t, c.bootstrap("n0"))
+	require.NotEqual(t, c.services["n1"].state.ClusterID(), c.services["n0"].state.ClusterID())
 }
 
-func TestRetryWithoutAnEpochIsRecognizedAfterManyOtherRequests(t *testing.T) {
+func TestRetryWithoutAnEpochIsRecognizedUntilItsIDIsEvicted(t *testing.T) {
 	t.Parallel()
 	state := controlstate.NewState()
 	state.Apply(newCreation(1))
@@ -27,9 +29,13 @@ func TestRetryWithoutAnEpochIsRecognizedAfterManyOtherRequests(t *testing.T) {
 		state.Reconfigure([]ident.Member{{Name: "n0"}})
 	}
 	setPaused(1, true)
-	for index := range uint64(controlstate.RetainedRequestCount) {
+	for index := range uint64(controlstate.RetainedRequestCount - 1) {
 		setPaused(2+index, false)
 	}
 	setPaused(1, true)
-	knownbug.ExpectFailure(t, "WRONG-20", !state.Pipelines()[0].IsPaused)
+	require.False(t, state.Pipelines()[0].IsPaused)
+
+	setPaused(1+controlstate.RetainedRequestCount, false)
+	setPaused(1, true)
+	require.True(t, state.Pipelines()[0].IsPaused)
 }
