@@ -44,7 +44,7 @@
 - The simulator's restart check misses a restart after a ballot increase. A resumed `furrow dev` takes no port leases.
 - [Untraced reports](decisions/changed-tests.md): P1 in `quorum_loss` with seeds 311 to 314, `TestAllFaultsOnTwoWorkers`, and audit seeds 7 and 12.
 - `TestBatchesUnderRandomFaults` fails on 4 of 4,000 seeds, all with disks of 4 MiB; CI's seeds pass. Seed 131337 shows OTHER-22. On seeds 121113, 131139 and 131398,
-  a keyed task with large values advances so slowly that the pipeline recovers after 115 to 210 s instead of 60. Nothing is lost; the slowness is not traced.
+  a keyed task with large values advances so slowly that the pipeline recovers after 115 to 210 s instead of 60. Nothing is lost; the slowness is not traced. With protocol 4, only seed 131398 of these four fails; the 4,000 were not run again.
 - No tester has run anything against the fixes of SECURITY-3, 8 and 9, LOSS-45, WRONG-39, HANG-48, 61, 79, 81 and 84, and OTHER-27 to 29.
   The last changes of HANG-93 and OTHER-33 were run only with the scripts that showed their bugs.
 
