@@ -40,7 +40,10 @@ func (c *Client) confirmPipeline(ctx context.Context, name string, id uint64, is
 			return next.pipeline, next.err
 		}
 	}
-	return unconfirmed, ctx.Err()
+	if ctx.Err() != nil {
+		return unconfirmed, explainCancellation(ctx, errcode.New(errcode.Unavailable, "no node has confirmed pipeline %q with a quorum", name))
+	}
+	return unconfirmed, nil
 }
 
 // askConnectedNode skips a detached node, whose NOT_FOUND may come from a stale view.

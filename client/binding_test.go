@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -52,5 +53,18 @@ func TestMutationsDoNotReachARecreatedPipeline(t *testing.T) {
 		} {
 			require.ErrorContains(t, err, "NOT_FOUND: pipeline with id 1 was deleted", name)
 		}
+	})
+}
+
+func TestTimeoutOfAConfirmationHasAnErrorCode(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.nodes[0].isUnconfirmed = true
+		cluster.nodes[1].radio.SetConnected(false)
+		cluster.nodes[2].radio.SetConnected(false)
+		ctx, cancel := context.WithTimeout(cluster.ctx, 500*time.Millisecond)
+		defer cancel()
+		err := cluster.newClient().PausePipeline(ctx, "p")
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.Equal(t, errcode.Unavailable, errcode.Of(err))
 	})
 }

@@ -71,8 +71,9 @@ type fakeNode struct {
 	address string
 	radio   *radio.Radio
 
-	isDetached   atomic.Bool
-	requestEpoch uint64
+	isDetached    atomic.Bool
+	requestEpoch  uint64
+	isUnconfirmed bool
 	// onMutation receives the request_epoch of a pause, a drain or its cancellation.
 	onMutation  func(epoch uint64)
 	streamCount int
@@ -165,7 +166,7 @@ func (n *fakeNode) SubmitPipeline(
 
 func (n *fakeNode) GetPipeline(context.Context, *connect.Request[furrowv1.GetPipelineRequest]) (*connect.Response[furrowv1.Pipeline], error) {
 	stages := []*furrowv1.StageSpec{{Name: "copy", Parallelism: partitionCount}}
-	return connect.NewResponse(&furrowv1.Pipeline{Id: 1, Spec: &furrowv1.PipelineSpec{Stages: stages}}), nil
+	return connect.NewResponse(&furrowv1.Pipeline{IsUnconfirmed: n.isUnconfirmed, Id: 1, Spec: &furrowv1.PipelineSpec{Stages: stages}}), nil
 }
 
 func (n *fakeNode) GetProducer(
