@@ -32,7 +32,10 @@ median and 400 at p90 without a transfer. All runs shared their host with other 
 | Chain alone | 2.61; 2.80 | 527 / 766; 455 / 638 |
 | Pacer, whose floor of 0.6 of the peak decayed | 2.81; 2.78 | 401 / 508; 407 / 518 |
 | Floor of 0.7 of the highest single interval, without decay | 2.43 | 455 / 648 |
-| Floor of 0.75 of the highest moving average (chosen) | 2.55 | 364 / 473 |
+| Floor of 0.75 of the highest moving average (chosen) | 2.55; 2.53 | 364 / 473; 435 / 545 |
+
+A one-line change ran after 3.0 to 3.7 s with the model as its own artifact. With both in one directory, every node unpacks the model again: 2.9 s on twelve cores, but
+5.5 to 6.2 s where all ten nodes shared two. No node received more than 0.15 MB.
 
 - **Sending messages first is not enough.** The transport keeps a saturated radio's queue filled, and a chain saturates both directions of every link. In the
   simulator, the mean round trip rose from 48 to 104 ms. A proportional controller with a target of 30 ms gave 67 ms for 4% more time. A target of 15 ms gave 57 ms, but
