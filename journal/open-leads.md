@@ -5,9 +5,11 @@
 ## Loss or wrong answer
 
 - On a starved host, one run of `field_half` on `005bf5f` [reported P1](decisions/fault-scenarios.md#the-last-code) for a step that ran again. It is not traced, so its cause may remain. All messages arrived.
+- A second deletion of WAL files, between their restoration and the node's next open, finds no descriptor that holds them. The disk then counts as lost or rolled back.
 
 ## Hang
 
+- If a spool has evicted a finished producer's name while a task still has its position, a new run of that name starts at 1, and may be held without any fault of the disk.
 - A fleet on a saturated host still [recovers slowly](decisions/fault-scenarios.md).
 - At 500 kbit/s and 400 ms, one message of 2 MB took 210 s and two moves. An owner whose downlink an upload overloads reports packet loss,
   which the limit of two moves does not cover (HANG-69). An import of 1.2 MB took 237 s, and health then advises more disk.
@@ -57,3 +59,6 @@
 | HANG-38 | Delete with `--force`. | The same. |
 
 An independent model checker found each as strict as its original, and failing on `005bf5f`.
+
+Two more need one since `bbb3013`; only their author, an independent model tester, has run them. WRONG-25's program speaks subprocess protocol 1, which is refused, so it sends its
+surplus result in protocol 4 instead. OTHER-7's rolling upgrade starts from `bbb3013`. Both pass.
