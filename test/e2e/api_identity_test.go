@@ -63,9 +63,13 @@ func testRequestsOfDeletedPipeline(t *testing.T, c *cluster) {
 	c.postJSON(token, "DeletePipeline", `{"name": "bound"}`, http.StatusOK)
 	current := submit()
 	target := c.waitUntilHealthy("bound")[0].Replicas[1]
+	var prepared struct{ Scope json.RawMessage }
+	body := c.postJSON(token, "DeleteConsumer", `{"pipeline": "bound", "consumer": "reader", "isPreparation": true}`, http.StatusOK)
+	require.NoError(t, json.Unmarshal([]byte(body), &prepared))
 	for _, test := range []struct{ procedure, format string }{
 		{"GetTaskLogs", `{"pipeline": "bound", "pipelineId": %q, "stage": "stage"}`},
-		{"DeleteConsumer", `{"pipeline": "bound", "pipelineId": %q, "consumer": "reader"}`},
+		{"DeleteConsumer", `{"pipeline": "bound", "pipelineId": %q, "consumer": "reader", "isPreparation": true}`},
+		{"DeleteConsumer", `{"pipeline": "bound", "pipelineId": %q, "consumer": "reader", "scope": ` + string(prepared.Scope) + `}`},
 		{"MoveTask", `{"pipeline": "bound", "pipelineId": %q, "stage": "stage", "node": "` + target + `"}`},
 		{"SetPipelinePaused", `{"name": "bound", "id": %q, "isPaused": true}`},
 	} {

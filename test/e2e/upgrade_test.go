@@ -124,7 +124,12 @@ func (f *upgradeFixture) killOwner(isUpgraded bool) {
 	}
 	name := f.old.nodes[index].Name
 	if f.old.listTasks("live")[ledgerTaskIndex].Node != name {
-		f.old.runCommand("", "task", "move", "live", "ledger", "--partition", "0", "--to", name)
+		// After a restart the scheduler may change the task's standby too, which ends the move with CONFLICT.
+		f.old.waitUntil("the move has no conflict", func() bool {
+			_, err := f.old.tryCommand("", "task", "move", "live", "ledger", "--partition", "0", "--to", name)
+			require.True(f.old.t, err == nil || strings.Contains(err.Error(), "CONFLICT"), "%v", err)
+			return err == nil
+		})
 	}
 	f.old.waitUntil(name+" owns the task", func() bool { return f.old.waitUntilHealthy("live")[ledgerTaskIndex].Node == name })
 	f.restartNodes(syscall.SIGKILL, func() {
