@@ -44,5 +44,12 @@ One run each on 12 shared cores. [Before](scarcity-time-breakdown.md), `scarce_c
 | Scenario, seed | Commit | Result | Target |
 | --- | --- | --- | --- |
 | `scarce_cpu`, 25 | `5a6a40cb` | Failover p99 2.9 s; `goodput_ratio` 0.95; latency p50 0.56 s; no false failover | 5 s; 0.6; 1 s |
+| `scarce_cpu`, 26 | `f5ecec1d` | 2.2 s; 0.93; 0.57 s; no false failover | |
 | `disk_stalls`, 1 | `5a6a40cb` | Latency p99 **3.3 s**; **23** moves, 13 of them the rebalancing of a new cluster | 3 s; 20 |
+| `disk_stalls`, 2 | `f5ecec1d` | **3.5 s**; 15 moves, all for rebalancing | |
+| `gray_failures`, 13 | `2a1b82d5` | Latency p99 1.1 s; maximum 4.2 s | 1.5 s; 6 s |
 | `gray_variant.sh all`, 13 | Before the last section's fix | **15 s** before the deadline; 67 moves for degradation | 30 s |
+| The same | `2a1b82d5` | 33 s; none | |
+
+On `narrowband`, requiring four times as long a lag for a degradation made no clear difference in three seeds: latency p99s of 8.1, 6.5 and 5.5 s against 7.9, 7.9 and 6.2 s, where only
+the first of the unchanged runs degraded a node.

@@ -106,8 +106,27 @@ One run each, of a build from just before `d540795a` with a census of packets, o
   Of 114 to 129 packets a second, about 27 are the log's, 22 the clients' and the API's, 17 the control plane's, 15 the detector's, 13 bare acks, 7 probes and 5 disk marks.
   The testbed's own submissions cause much of the control plane's.
 - Six more runs of `narrowband`, of this and a slightly earlier build, shared the three cores in threes, with a wait for a core of up to 60 ms at p99. Seeds 12 to 14 and 21 to 23
-  had failovers of 3.3 to 3.8 / 4.3 to 9.1 s, latencies of 1.5 to 2.1 / 6.4 to 9.6 s, and an amplification of 20.4 to 24.3. One had four false failovers at the same moment; that was not traced.
+  had failovers of 3.3 to 3.8 / 4.3 to 9.1 s, latencies of 1.5 to 2.1 / 6.4 to 9.6 s, and an amplification of 20.4 to 24.3. One reported four false failovers, which were [planned moves](../bugs/assignment-logged-with-stale-epoch.md).
 - With 500 kbit/s and fades of up to 3 s, one such run passed, with a failover of 6.0 / 12.6 s, a latency of 4.7 / 19.5 s, and 8.3 s until the last delivery.
 - **`mesh_faults`: the backhaul is busy.** The busiest link is at 80 to 90% before the cut. In an earlier run, the busiest of the remaining ones stayed at 100% from the
   convergence of the routes until long after the cut link had returned. Only placement can lower that. The cut's `goodput_ratio` went from 0.03 with the transport's
   changes, through 0.18 with the detector's first wait for routes, to 0.42; false failovers from 98 through 9 to 0.
+
+## After: `scarce_cpu` and `disk_stalls`
+
+One run each at `f5ecec1d`, on 12 cores, with seeds 26 and 2, which were not used for tuning.
+
+| | `scarce_cpu` | `disk_stalls` |
+| --- | --- | --- |
+| Verdict; delivery complete after the load | Passes; 0.8 s | Passes; 0.7 s |
+| Failover p50 / p99; its limit | 1.5 / 2.2 s; 0.41 s | No loss |
+| Latency p50 / p99 | 0.57 / 1.4 s | 0.68 / 3.5 s |
+| False failovers; moves for failure, degradation, rebalancing | 0; 93, 0, 0 | 0; 0, 0, 15 |
+| Amplification | 7.9 | 3.7 |
+| CPU: median, busiest node | **69%, 80% of the limit** | 8%, 10% of a core |
+| Own link | 6%, 10% | 26%, 44% |
+| Disk: an fsync in progress | 65%, 77% | **73%, 85%** |
+| Wait for a core, p50 / p99 | 1 / 33 ms with the limit's pauses | 0 / 4 ms |
+
+On `scarce_cpu`, the phases end at these times, as p50 / p90 / last: suspicion 0.2 / 0.3 / 0.3 s, verdict 0.5 / 0.6 / 0.6 s, consensus 1.0 / 1.1 / 1.2 s, commit 1.4 / 1.8 / 2.2 s,
+delivery 1.5 / 1.9 / 2.2 s. Half of the 20 slowest spent most of their time in consensus, and nine in the first commit. On `disk_stalls`, messages wait for stalled disks.

@@ -30,7 +30,9 @@ the 30 idle nodes below within 30 s.
 
 **A long T hides the fades that would lower it.** Observers report after two lost heartbeats, which is half of T. So T halves when no sample, or none above two thirds
 of T, has come for ten of their mean gaps and 30 s. Watching only the long ones took 170 s to return from 2 s; watching all of them never lowered T for fades of 0.9 s.
-A successor of the estimating voter lowered T from 2.2 to 1.9 s on ten samples, so that now needs 20.
+A successor of the estimating voter lowered T from 2.2 to 1.9 s on ten samples, and to 1.8 s on eight, so lowering needs 12, and stays 15% above the longest
+until there are 20. Without any lowering before 20 samples, the margin for few samples kept T at 2.4 to 2.7 s for whole runs, and the failover p50 at 3.6 to 3.9 s.
+Over 24 simulated seeds, removing that margin changed the 90th percentile of T from 2.57 to 2.47 s, and for fades of 3 s from 3.78 to 3.52 s, with 1% of false verdicts either way.
 
 Wrong at first: a decider stopped measuring when the node had joined again. That often precedes the reply to a slow probe, so the longest fades gave no sample, and learning took up to 150 s.
 

@@ -12,7 +12,7 @@ import (
 const (
 	// learnerSubject ranks the voters that learn the fade timeout. No node can have this name.
 	learnerSubject         = "/fades"
-	minLoweringSampleCount = 8
+	minLoweringSampleCount = 12
 	// Samples have ceased when none has arrived for quietGapCount times their mean gap, and for minQuietDuration.
 	quietGapCount    = 10
 	minQuietDuration = 30 * time.Second
@@ -79,8 +79,8 @@ func (l *fadeLearner) chooseTimeout(current time.Duration) time.Duration {
 		return current
 	}
 	longest := slices.MaxFunc(l.history, func(a, b silenceSample) int { return cmp.Compare(a.duration, b.duration) })
-	if len(l.history) < recentSampleCount { // Too few to take the longest for an outlier.
-		return min(current, longest.duration*11/10)
+	if len(l.history) < recentSampleCount { // Too few to take the longest for an outlier, or for the longest possible.
+		return min(current, longest.duration*115/100)
 	}
 	return min(current, safeTimeout, longest.duration*11/10)
 }
@@ -97,7 +97,7 @@ func (l *fadeLearner) reviewTimeout(now time.Duration) {
 	expected := l.chooseTimeout(current)
 	// Fades below half the timeout are not reported, so the absence of samples justifies no shorter value than that.
 	if l.allSamples.hasCeased(now) || l.longSamples.hasCeased(now) {
-		quietSince := l.longSamples.quietSince
+		quietSince := now - l.longSamples.quietDuration/2 // Earlier samples may precede the change of the radio.
 		if l.allSamples.hasCeased(now) {
 			quietSince = now
 		}
