@@ -98,6 +98,7 @@ These had become weaker.
 | --- | --- | --- |
 | `TestRecoveredNodeReceivesOneTaskAtATime` | Its fades. With them it fails: one fade causes a failover, which suspends the rebalancing for a minute by design. | It also runs with fades, for that minute longer, and passes the same assertions. |
 | `TestConcurrentPlansSpread…` | A mean replaced the maximum of 8, so nothing bounded the worst case. | The 80th percentile must be at most 8, and the maximum 10. That is **still weaker**: 3 of 30 seeds reach 9. Its author measured that 11% of seeds exceeded 8 before, too. |
+| `TestTreeReachesAllUsersUnderRandomFaults` | With a restart during the upload, its faults began 4 s after it instead of at once. | Both forms run, and pass. |
 | `TestPublishTokenCannotUseTheProducerOfAnotherToken` | It was deleted as fixed, but its replacement uses a new option. The original still fails. | Restored, with the row [SECURITY-7](../bugs/security-7-producer-names.md). |
 | `TestUnchangedCodeReplaysAfterAnUpdateInProtocolVersion1`, `TestLateSurplusResultOfVersion2IsRefused` | Two expected failures were deleted, although stored data can still show HANG-56 and WRONG-25. | Both are documented limits, without a test. |
 
@@ -105,6 +106,8 @@ These had become weaker.
 | --- | --- |
 | `TestEveryBatchWithEffectsHasAChecksum`, `slow_batch_test.go`, the former expected failures of WRONG-4, 11 and 14, LOSS-13, 39, 40 and 43, and OTHER-30 and 32 | Stricter. |
 | The rolling upgrade | Stricter in its faults, and from `bbb3013` only. It no longer checks the versions in `node list`, or updates stateful code while releases are mixed. |
+| The upgrade's `task move` | As strict for the upgrade. It repeats a move after `CONFLICT`, which prepares a fault, so it would no longer notice a needless conflict. |
+| `TestAPI/deleted_pipeline`, `TestStageThatFitsNoNodeIsRefused` | As strict, with one more case each. |
 | `TestOutageAcrossALostQuorum…`, `TestGraphChangesUnderRandomFaults` | Stricter: six seeds, and more of the rarest events. |
 | `TestStandbysOfANodeCatchUpInTurn` | As strict for catch-ups: their exact count is unchanged, and every remaining standby must be hot. It no longer limits the roles that the scheduler moves. That bound fails now, with 2 of 6. |
 | `TestTwoRolledBackVoters…`, `TestRequestsOfAWaitingProducer…`, `TestUpdateIsRetryableWhileAnOwner…`, `TestFatalFactory…`, `steplog`'s random records | As strict. Each now establishes the premise that it had assumed. |

@@ -219,9 +219,32 @@ func TestTreeIsReplicatedAgainAfterAForcedRecovery(t *testing.T) {
 	require.ElementsMatch(t, survivors, withCopy)
 }
 
-// The faults leave the disks of two copies alone, which is what the guarantee requires.
 func TestTreeReachesAllUsersUnderRandomFaults(t *testing.T) {
 	t.Parallel()
+	checkTreeUnderRandomFaults(t, func(c *treeCluster, tree *testTree) []string {
+		c.uploadTree("n1", tree)
+		return c.listHolders(tree)[1:]
+	})
+}
+
+func TestTreeReachesAllUsersUnderRandomFaultsAfterARestartDuringItsUpload(t *testing.T) {
+	t.Parallel()
+	checkTreeUnderRandomFaults(t, func(c *treeCluster, tree *testTree) []string {
+		restarted := c.World.Hosts()[1+c.World.Random.IntN(8)]
+		c.World.After(c.World.DrawDuration(2*time.Second), func() {
+			restarted.Crash()
+			c.World.After(c.World.DrawDuration(2*time.Second), restarted.Start)
+		})
+		c.uploadTree("n1", tree)
+		c.World.RunFor(4 * time.Second)
+		withCopy, _ := c.listTreeCopies(tree)
+		require.GreaterOrEqual(c.t, len(withCopy), 3)
+		return withCopy[:2]
+	})
+}
+
+// The faults leave the two disks that uploadTree returns alone, which is what the guarantee requires.
+func checkTreeUnderRandomFaults(t *testing.T, uploadTree func(*treeCluster, *testTree) (keptDisks []string)) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -230,16 +253,7 @@ func TestTreeReachesAllUsersUnderRandomFaults(t *testing.T) {
 			c.isDropped = func(packet sim.Packet) bool {
 				return (packet.Service == platform.ServiceChunk || packet.Service == platform.ServiceArtifact) && c.World.DrawChance(0.03)
 			}
-			restarted := c.World.Hosts()[1+random.IntN(8)]
-			c.World.After(c.World.DrawDuration(2*time.Second), func() {
-				restarted.Crash()
-				c.World.After(c.World.DrawDuration(2*time.Second), restarted.Start)
-			})
-			c.uploadTree("n1", tree)
-			c.World.RunFor(4 * time.Second)
-			withCopy, _ := c.listTreeCopies(tree)
-			require.GreaterOrEqual(t, len(withCopy), 3)
-			keptDisks := withCopy[:2]
+			keptDisks := uploadTree(c, tree)
 			c.deployTree(6, tree)
 			for range 12 {
 				host := c.World.Hosts()[random.IntN(9)]
