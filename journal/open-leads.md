@@ -13,7 +13,12 @@
 - A fleet on a saturated host still [recovers slowly](decisions/fault-scenarios.md).
 - At 500 kbit/s and 400 ms, one message of 2 MB took 210 s and two moves. An owner whose downlink an upload overloads reports packet loss,
   which the limit of two moves does not cover (HANG-69). An import of 1.2 MB took 237 s, and health then advises more disk.
-- 64 consumer streams on such a link reconnect often. In the simulated radio, followers were still replaced at 8 and 20 KiB/s.
+- At 500 kbit/s, with a fade of 1 to 3 s among five nodes every 6 s, 42 messages were still waiting over 180 s after a rescale, without new input. They arrived once the fades
+  had stopped (one run; the host's disk filled at its end). Three degradations and 53 changes of replicas suggest [OTHER-38](bugs/other-38-own-load-degrades-a-node.md).
+- At 500 kbit/s, the CLI sends 1.9 to 3.7 times the bytes of one message of 0.3 to 1 MB; `bbb3013` sent 2.5 times. The cause is not traced.
+- With a round trip of 1.2 s, no submission of the testbed is accepted at its first attempt, as with `bbb3013`. Delivery, failover and a drain work.
+- With a round trip of 240 ms and 2% loss, the simulator's random trials need over 90 s for their backlog on about one seed in eight, and over 5 minutes on one of 200.
+- 64 consumer streams on a link of 500 kbit/s reconnect often. In the simulated radio, followers were still replaced at 8 and 20 KiB/s.
 - After the round trip jumped from 10 ms to 2.5 s, `Fetch` failed with `INSUFFICIENT_REPLICAS` for 30 s (one run).
 - On a loaded host, delivery took 21 to 25 s after a restart of all nodes but two (ten runs), and a drain on nearly full disks over 60 s.
 - After a CPU limit on the whole fleet, [23 nodes were degraded](decisions/fault-scenarios.md) for disk lag.
