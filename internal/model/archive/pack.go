@@ -60,7 +60,7 @@ func listEntries(path string, checker *entryChecker) (directory string, headers 
 			header.Typeflag = tar.TypeDir
 		case fs.ModeSymlink:
 			header.Typeflag = tar.TypeSymlink
-			if header.Linkname, err = os.Readlink(filepath.Join(path, name)); err != nil {
+			if header.Linkname, err = readLink(path, name); err != nil {
 				return err
 			}
 		}
@@ -92,6 +92,27 @@ func listEntries(path string, checker *entryChecker) (directory string, headers 
 		return addEntry(name, info)
 	})
 	return path, headers, err
+}
+
+// readLink refuses a target that names another file after admitEntry has cleaned it, as "link/../file" can.
+func readLink(directory, name string) (target string, err error) {
+	path := filepath.Join(directory, name)
+	if target, err = os.Readlink(path); err != nil {
+		return "", err
+	}
+	cleanedPath := filepath.Clean(target)
+	if cleanedPath == target {
+		return target, nil
+	} else if !filepath.IsAbs(target) {
+		cleanedPath = filepath.Join(filepath.Dir(path), target)
+	}
+	original, originalErr := os.Stat(path)
+	cleaned, _ := os.Stat(cleanedPath) // SameFile is false for nil.
+	if originalErr == nil && !os.SameFile(original, cleaned) {
+		return "", errcode.New(errcode.InvalidArgument,
+			`artifact entry %.200q is a symbolic link to %.200q, in which ".." follows another symbolic link; link to the resolved path`, name, target)
+	}
+	return target, nil
 }
 
 func writeEntry(writer *tar.Writer, directory string, header *tar.Header) error {

@@ -117,3 +117,22 @@ func TestUnpackTreeRefusesUnsafeEntriesAndUndeclaredBytes(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestLinkThatCleaningWouldRedirectIsRefused(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	require.NoError(t, os.MkdirAll(directory+"/second/bin", 0o700))
+	require.NoError(t, os.WriteFile(directory+"/model", []byte("first"), 0o600))
+	require.NoError(t, os.WriteFile(directory+"/second/model", []byte("second"), 0o600))
+	require.NoError(t, os.Symlink("second/bin/", directory+"/current"))
+	require.NoError(t, os.Symlink("./second/bin/../model", directory+"/direct"))
+	require.NoError(t, os.Symlink("./missing", directory+"/dangling"))
+	_, err := OpenSource(directory)
+	require.NoError(t, err)
+
+	require.NoError(t, os.Symlink("current/../model", directory+"/indirect"))
+	_, err = OpenSource(directory)
+	require.ErrorContains(t, err, `"indirect" is a symbolic link to "current/../model"`)
+	_, err = Pack(directory)
+	require.ErrorContains(t, err, `".." follows another symbolic link`)
+}
