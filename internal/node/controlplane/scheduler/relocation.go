@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/spec"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
 // maxRelocationCount bounds the nodes that are tried for code that may start nowhere. Each attempt copies the task's log.
@@ -30,7 +32,7 @@ func (r *relocator) recordChange(id ident.TaskID) {
 	}
 }
 
-func (r *relocator) tryNextNode(id ident.TaskID) {
+func (r *relocator) tryNextNode(id ident.TaskID, failed *furrowv1.StageSpec) {
 	task, found := r.state.Task(id)
 	if !found || task.Owner != r.env.Self {
 		return
@@ -44,7 +46,10 @@ func (r *relocator) tryNextNode(id ident.TaskID) {
 	if search.isMoving || len(search.triedNodes) >= maxRelocationCount {
 		return
 	}
-	target := r.newPlanner().ChooseOtherOwner(task, func(name string) bool { return !slices.Contains(search.triedNodes, name) })
+	target := r.newPlanner().ChooseOtherOwner(task, func(name string) bool {
+		node, _ := r.state.Node(name)
+		return !slices.Contains(search.triedNodes, name) && spec.SupportsArchitecture(failed, node.Architecture)
+	})
 	if target == nil {
 		return
 	}

@@ -17,6 +17,7 @@ import (
 	"furrow.example/furrow/internal/node/controlplane/detector"
 	"furrow.example/furrow/internal/node/controlplane/placement"
 	"furrow.example/furrow/internal/platform"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
 // reactingVoterCount is the number of voters that react to an event.
@@ -126,9 +127,9 @@ func (s *Scheduler) Move(task ident.TaskID, node string, readinessTimeout time.D
 }
 
 // RelocateTask looks for another node that can start the code of a task of this node, and moves the task there. Each call
-// tries at most one node.
-func (s *Scheduler) RelocateTask(task ident.TaskID) {
-	s.view.env.Clock.AfterFunc(0, func() { s.relocator.tryNextNode(task) })
+// tries at most one node. failed is the spec of the code that did not start, which may be retired.
+func (s *Scheduler) RelocateTask(task ident.TaskID, failed *furrowv1.StageSpec) {
+	s.view.env.Clock.AfterFunc(0, func() { s.relocator.tryNextNode(task, failed) })
 }
 
 func (s *Scheduler) handleVerdict(verdict detector.Verdict) {

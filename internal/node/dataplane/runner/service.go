@@ -27,6 +27,7 @@ import (
 	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/platform"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
 // Control is the part of the control plane that tasks use.
@@ -45,7 +46,7 @@ type dependencies struct {
 	pages      *keyedstate.PageCache
 	operations *operationQueue
 
-	onLaunchFailure func(ident.TaskID)
+	onLaunchFailure func(ident.TaskID, *furrowv1.StageSpec)
 	explainUnplaced func(ident.TaskID) string
 	// suspensions holds the pipeline of each recent call of SuspendPublishing, or 0 if it was released.
 	suspensions map[uint64]ident.PipelineID
@@ -65,7 +66,8 @@ type Service struct {
 func New(env platform.Env, control Control, detector standby.Detector, logs *replog.Service, launcher executor.Launcher) *Service {
 	shared := &dependencies{
 		env: env, control: control, logs: logs, launcher: launcher, pages: keyedstate.NewPageCache(env.Store), operations: newOperationQueue(env.Clock, control),
-		onLaunchFailure: func(ident.TaskID) {}, explainUnplaced: func(ident.TaskID) string { return "" }, suspensions: map[uint64]ident.PipelineID{},
+		onLaunchFailure: func(ident.TaskID, *furrowv1.StageSpec) {},
+		explainUnplaced: func(ident.TaskID) string { return "" }, suspensions: map[uint64]ident.PipelineID{},
 	}
 	s := &Service{dependencies: shared, tasks: map[ident.TaskID]*ownedTask{}, startChecks: map[uint64]*startCheck{}}
 	s.proxy = proxy.New(env, proxy.Config{Control: control, Replicas: logs, Service: platform.ServiceDelivery, OnMessage: s.handleMessage})
@@ -95,7 +97,9 @@ func (s *Service) ListStatuses() []taskstatus.Status {
 }
 
 // WatchLaunchFailures sets the listener for each failure to start the code of a task that this node owns.
-func (s *Service) WatchLaunchFailures(listener func(ident.TaskID)) { s.onLaunchFailure = listener }
+func (s *Service) WatchLaunchFailures(listener func(ident.TaskID, *furrowv1.StageSpec)) {
+	s.onLaunchFailure = listener
+}
 
 // SetUnplacedExplainer sets the source of the reason of a task in taskstatus.Unplaced.
 func (s *Service) SetUnplacedExplainer(explain func(ident.TaskID) string) {

@@ -62,7 +62,7 @@ func startTask(node *dependencies, record *controlstate.Task, pipeline *controls
 	t.inbox.FollowLayout()
 	t.inbox.Watch(t.ScheduleAdvance)
 	t.requests = request.NewServer(t.Env, t)
-	config := supervisor.Config{Env: t.Env, Inbox: t.inbox, Launcher: node.launcher, OnLaunchFailure: func() { node.onLaunchFailure(t.ID) }}
+	config := supervisor.Config{Env: t.Env, Inbox: t.inbox, Launcher: node.launcher, OnLaunchFailure: node.onLaunchFailure}
 	t.supervisor = supervisor.New(config, record, prepared.Instance, prepared.Replayer)
 	t.announceDownstream()
 	if !record.IsLogOnly {

@@ -12,6 +12,7 @@ import (
 
 	"furrow.example/furrow/internal/base/backoff"
 	"furrow.example/furrow/internal/execution/executor"
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/replay"
@@ -19,6 +20,7 @@ import (
 	"furrow.example/furrow/internal/node/dataplane/taskenv"
 	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/platform"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
 // The delay before a restart doubles with each consecutive failure, between these bounds.
@@ -33,7 +35,7 @@ type Config struct {
 	Inbox    replay.Inbox
 	Launcher executor.Launcher
 	// OnLaunchFailure follows a failure to start the task's code that another node might not have.
-	OnLaunchFailure func()
+	OnLaunchFailure func(task ident.TaskID, failed *furrowv1.StageSpec)
 }
 
 // Supervisor launches the instances of one epoch, and replays the part of the log that this node holds.
@@ -133,9 +135,11 @@ func (s *Supervisor) checkInstance() bool {
 		return false
 	}
 	if err := s.instance.Err; err != nil {
-		// Other nodes try only the current code, and without isolation.
-		if spec.HasSameCode(s.instance.Stage, s.getCurrentCode().Stage) && !errors.Is(err, executor.ErrFatalStart) {
-			s.OnLaunchFailure()
+		// Other nodes try only the current code, and without isolation. For retired code, only their architecture is known.
+		node, found := s.Env.Control.State().Node(s.Env.Self.Name)
+		lacksArchitecture := found && !spec.SupportsArchitecture(s.instance.Stage, node.Architecture)
+		if lacksArchitecture || spec.HasSameCode(s.instance.Stage, s.getCurrentCode().Stage) && !errors.Is(err, executor.ErrFatalStart) {
+			s.OnLaunchFailure(s.Env.ID, s.instance.Stage)
 		}
 		s.HandleInstanceError("start the task", err)
 		return false
