@@ -15,6 +15,7 @@ import (
 
 	"furrow.example/furrow/internal/model/archive"
 	"furrow.example/furrow/internal/model/chunktree"
+	"furrow.example/furrow/internal/testing/knownbug"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
@@ -147,4 +148,19 @@ func TestChangedFileIsUnpackedAgainAtTheNextStart(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, directory, shared, "a task may add files")
 	}
+}
+
+func TestWriteOfOneStageDoesNotReachAStageWithOtherArtifacts(t *testing.T) {
+	t.Parallel()
+	c := newTreeCache(t)
+	table, directories := c.addArtifact("table", "values", "table", "."), map[string]string{}
+	for _, program := range []string{"reader", "writer"} {
+		directory, err := c.PrepareWorkingDirectory(t.Context(), []*furrowv1.ArtifactSpec{c.addArtifact(program, program, ".", "."), table})
+		require.NoError(t, err)
+		directories[program] = directory
+	}
+	require.NoError(t, os.WriteFile(directories["writer"]+"/table", []byte("changed"), 0o600))
+	content, err := os.ReadFile(directories["reader"] + "/table")
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "WRONG-44", string(content) == "values")
 }
