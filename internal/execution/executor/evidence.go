@@ -118,8 +118,11 @@ func (b *evidenceBackend) processTimers(steps []Step, report func(Result) error)
 	if len(steps) < 2 || steps[0].IsReplay || steps[1].Message.Timer == "" {
 		return steps, nil
 	}
-	changedNames, hasEnded := map[string]bool{}, false
+	changedNames, hasEnded, isRepeated := map[string]bool{}, false, false
 	isPending := func(step Step) bool {
+		if step.IsRepetition {
+			return !hasEnded && isRepeated
+		}
 		return !hasEnded && (step.Message.Key != "" || !changedNames[step.Message.Timer])
 	}
 	for index, step := range steps {
@@ -129,7 +132,7 @@ func (b *evidenceBackend) processTimers(steps []Step, report func(Result) error)
 				for _, change := range result.Timers {
 					changedNames[change.Name] = true
 				}
-				hasEnded = result.EndsBatch
+				hasEnded, isRepeated = result.EndsBatch, result.RepeatsTimer(step.Message.Timer)
 				return !slices.ContainsFunc(steps[index+1:], isPending)
 			}, report)
 		} else {

@@ -77,6 +77,9 @@ type Step struct {
 	HasSnapshot bool
 	// NeedsChecksum makes a replay compute the state checksum after the step, although Logged has none.
 	NeedsChecksum bool
+	// IsRepetition means that the step runs only if the result of the previous one repeats its timer. Such steps follow
+	// the only other step of their batch.
+	IsRepetition bool
 	// Limit must be zero in replay. An Instance derives Budget from it.
 	Limit BatchLimit
 	// Budget is, for a Backend, what remains of the batch's Limit.
@@ -105,10 +108,15 @@ type Result struct {
 	Writes   []EntryWrite
 	Evidence Evidence
 	// IsSkipped means that the step has not run, because an earlier step of its batch has set or canceled its timer,
-	// or because the batch has reached its limit. In the second case, its input is still pending.
+	// or because the batch has reached its limit. In the second case, its input is still pending. See also Step.IsRepetition.
 	IsSkipped bool
 	// EndsBatch means that the step has exhausted its Budget, and that the Backend runs no later one.
 	EndsBatch bool
+}
+
+// RepeatsTimer reports whether the only timer change of r sets the timer name without a delay.
+func (r Result) RepeatsTimer(name string) bool {
+	return len(r.Timers) == 1 && r.Timers[0].Name == name && !r.Timers[0].IsCanceled && r.Timers[0].Delay <= 0
 }
 
 // Output is an emitted message. The executor has checked its size and its stage.

@@ -45,6 +45,7 @@ func (o *codeOperator) newCalls(batch []*Step, limit executor.BatchLimit) []exec
 	token, ballot, readers := o.token.useToken(), o.Log.Ballot(), o.Router.ListReaders()
 	for index, pending := range batch {
 		calls[index] = executor.Step{Message: pending.Message, Time: wallTime, Seed: o.Env.Random.Uint64(), Epoch: token, Ballot: ballot, Readers: readers}
+		calls[index].IsRepetition = pending.isRepetition
 	}
 	calls[0].Limit = limit
 	return calls
@@ -88,6 +89,7 @@ func (o *codeOperator) encodeResults(batch []*Step, returned callResults, encode
 		outcome.Completed, outcome.ChecksumTime = append(outcome.Completed, pending), outcome.ChecksumTime+result.Evidence.ChecksumDuration
 		step := pending.Logged
 		step.Outputs, step.UnixNanoseconds, step.TokenOffset = o.encodeOutputs(result.Outputs), call.Time.UnixNano(), call.Epoch-o.Log.Epoch()
+		pending.repeatsTimer = result.RepeatsTimer(call.Message.Timer)
 		encodeState(pending, call, result)
 		o.encodeTimers(step, call.Message.ID, result.Timers)
 	}
@@ -131,17 +133,19 @@ func (o *codeOperator) encodeTimers(step *steplogpb.Step, messageID string, chan
 // assignTimerIDs derives the ids of the timers that step sets from that of its message. A timer can expire before
 // step has committed, and a failover then repeats both at other log indexes.
 func (o *codeOperator) assignTimerIDs(step *steplogpb.Step, messageID string) {
-	if len(step.TimerChanges) == 0 {
-		return
-	}
-	stageName := spec.GetDefinedName(o.Env.GetStage())
 	for _, change := range step.TimerChanges {
 		if !change.IsCanceled {
-			_, name := steplog.DecodeTimerName(change.Name)
-			digest := sha256.Sum256(stablequote.Append(stablequote.Append(stablequote.Append(nil, stageName), messageID), change.Name))
-			change.MessageId = fmt.Sprintf("%x/timer/%.32s/%x", o.Env.ID.Pipeline(), name, digest[:12])
+			change.MessageId = o.deriveTimerID(messageID, change.Name)
 		}
 	}
+}
+
+// deriveTimerID returns the id of the timer loggedName, if the step of messageID sets it.
+func (s *Stepper) deriveTimerID(messageID, loggedName string) string {
+	stageName := spec.GetDefinedName(s.Env.GetStage())
+	_, name := steplog.DecodeTimerName(loggedName)
+	digest := sha256.Sum256(stablequote.Append(stablequote.Append(stablequote.Append(nil, stageName), messageID), loggedName))
+	return fmt.Sprintf("%x/timer/%.32s/%x", s.Env.ID.Pipeline(), name, digest[:12])
 }
 
 // cancelTimersOfOtherKind lets step replace or cancel the timers without a key that were set before an update between

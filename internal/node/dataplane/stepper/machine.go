@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/admission"
 	"furrow.example/furrow/internal/node/dataplane/replay"
@@ -109,12 +110,13 @@ func (m *Machine) startBatch(limit admission.Limit) {
 	case NotReady:
 		return
 	case ReadyWithoutInput:
-		m.runBatch(nil)
+		m.runBatch(nil, m.sizer.getLimit())
 		return
 	case ReadyForOneInput:
 		m.sizer.messageSteps, m.sizer.timerSteps = 1, 1
 	}
-	batch := m.inputs.takeBatch(m.Throttle.LimitStepCount(m.sizer.messageSteps), m.Throttle.LimitStepCount(m.sizer.timerSteps), limit)
+	maxTimerSteps := m.Throttle.LimitStepCount(m.sizer.timerSteps)
+	batch := m.inputs.takeBatch(m.Throttle.LimitStepCount(m.sizer.messageSteps), maxTimerSteps, limit)
 	switch stage := m.Env.GetStage(); {
 	case len(batch) == 0:
 	case batch[0].control != nil:
@@ -122,17 +124,18 @@ func (m *Machine) startBatch(limit admission.Limit) {
 	case stage.DeadLetter && batch[0].attemptCount >= max(1, stage.MaxAttempts):
 		m.appendDeadLetter(batch[0])
 	default:
-		m.runBatch(batch)
+		m.runBatch(m.inputs.appendRepetitions(batch, maxTimerSteps, limit.ByteCount, m.sizer.getLimit()))
 	}
 }
 
-func (m *Machine) runBatch(batch []*Step) {
+func (m *Machine) runBatch(batch []*Step, limit executor.BatchLimit) {
 	m.isBusy, m.callStartTime = true, m.Env.Clock.Now()
-	m.operator.Run(batch, m.sizer.getLimit(), func(outcome Outcome) {
+	m.operator.Run(batch, limit, func(outcome Outcome) {
 		m.isBusy, m.sizer.checksumTime = false, outcome.ChecksumTime
 		if len(batch) > 0 {
 			m.inputs.addHandlerTime(batch[0].Logged, outcome.HandlerTime)
 		}
+		m.inputs.trackRepeatingTimer(outcome.Completed)
 		m.inputs.returnSkipped(outcome.Skipped)
 		m.appendWhenAdmitted(outcome)
 	})

@@ -50,6 +50,10 @@ type Step struct {
 	control *steplogpb.Control
 	// timer is the entry of the timer queue, if the step follows another timer in its batch, and can thus be skipped.
 	timer *queuedTimer
+	// isRepetition means that the step's timer exists only if the previous step of its batch sets it again.
+	isRepetition bool
+	// repeatsTimer means that the step has run, and has only set its own timer again, without a delay.
+	repeatsTimer bool
 	// attemptCount is the number of failed attempts so far.
 	attemptCount uint32
 }

@@ -33,6 +33,8 @@ type inputSelector struct {
 	// timerDebt is the number of timers that messages have added, less the timer steps since. It prevents a backlog from
 	// setting timers faster than they run, and is 0 while no timer has expired.
 	timerDebt int
+	// repeatingTimer is the name of the last timer that has run, if its step has repeated it.
+	repeatingTimer string
 }
 
 func newInputSelector(stepper *Stepper, instance *taskcode.Instance) *inputSelector {
@@ -123,6 +125,9 @@ func (s *inputSelector) requeueMessages(batch []*Step) {
 
 // returnSkipped takes back the last inputs of a batch, which have not run. They are either all timers or all messages.
 func (s *inputSelector) returnSkipped(skipped []*Step) {
+	if len(skipped) > 0 && skipped[0].isRepetition {
+		return // The last completed step queues the timer when it is logged, if it has set it.
+	}
 	if len(skipped) > 0 && skipped[0].timer == nil {
 		s.requeueMessages(skipped)
 		return

@@ -37,6 +37,11 @@ func newTimerQueue(clock platform.Clock, logged []*steplogpb.Timer, unloggedTime
 
 // applyChanges follows the timer changes of a step that was just logged.
 func (q *timerQueue) applyChanges(record steplog.Record) {
+	if expired := record.Step.GetTimer(); expired != nil { // The timer of a repetition was never taken.
+		if queued := q.byName[expired.Name]; queued != nil && queued.messageID == expired.MessageId {
+			q.remove(queued)
+		}
+	}
 	for _, change := range record.Step.TimerChanges {
 		if previous := q.byName[change.Name]; previous != nil {
 			q.remove(previous)
