@@ -102,7 +102,7 @@ Measured on three real nodes on two cores, one run each, as results in the first
 | A million strings, messages | 2,045 | 1,706 |
 | 10,000 dataclasses, a timer that sets itself without a delay | 20,715 | 462 |
 
-The last row is the real price. Left to try: let such a series share a checksum, by keeping its steps unlogged across calls. The selector would then need the timers of unlogged steps.
+The last row was a regression, which [timer series](../decisions/timer-series.md) removed.
 
 The third fix answers both objections to the failed attempt above: a deterministic task runs each good message once, and the bad one `max_attempts` times (`TestFailedStepRepeatsNoFirstRunOfADeterministicTask`).
 A task that declares checksums but returns none commits each further step with a snapshot.
