@@ -22,3 +22,8 @@ An independent model reviewer did not accept this as inherent. It is a choice to
 Sketch of a fix: always give a task the fixed, read-only copy of that directory's entries, as for a directory of root. Existing entries, including its working directory,
 stay writable. A task that creates a file directly in that directory then gets `EROFS`, which needs an upgrade step. For the data directory, which is the
 default, no documented program does so, so that half can come first.
+
+## The data directory
+
+- **Fix:** credentials beside the WAL, which is the default, get the fixed copy of their directory too.
+- **Test:** `TestReplacedFileInTheDataDirectoryStaysHidden`. The expected failure now has its WAL in another directory.

@@ -71,7 +71,7 @@ func runLauncher(hiddenPaths, arguments []string) error {
 			if err := mountReadOnly(directory); err != nil {
 				return fmt.Errorf("make %s read-only: %w", directory, err)
 			}
-		} else if err := mountOverPath(path); err != nil {
+		} else if err := mountOverPath(path, hasHiddenSibling(path, hiddenPaths)); err != nil {
 			return fmt.Errorf("hide %s: %w", path, err)
 		}
 	}
@@ -104,13 +104,18 @@ func mountReadOnly(directory string) error {
 	return unix.Mount(filepath.Dir(directory), filepath.Dir(directory), "", unix.MS_BIND|unix.MS_REC, "")
 }
 
+// hasHiddenSibling reports whether another of hiddenPaths is in the directory of path. That is then the node's data directory.
+func hasHiddenSibling(path string, hiddenPaths []string) bool {
+	return slices.ContainsFunc(hiddenPaths, func(other string) bool { return other != path && filepath.Dir(other) == filepath.Dir(path) })
+}
+
 // mountOverPath makes path appear empty. Mounts do not propagate out of a less privileged namespace.
-func mountOverPath(path string) error {
+func mountOverPath(path string, isInDataDirectory bool) error {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
 		return unix.Mount("tmpfs", path, "tmpfs", unix.MS_RDONLY, "")
 	}
 	// Linux detaches the mount over a file when another namespace replaces that file.
-	if directory := filepath.Dir(path); directory != "/" && isReadOnlyDirectory(directory) {
+	if directory := filepath.Dir(path); directory != "/" && (isInDataDirectory || isReadOnlyDirectory(directory)) {
 		if err := mountDirectoryCopy(directory, filepath.Base(path)); err != nil {
 			return err
 		}

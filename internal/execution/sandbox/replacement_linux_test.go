@@ -13,19 +13,27 @@ import (
 )
 
 func TestReplacedFileInAReadOnlyDirectoryStaysHidden(t *testing.T) {
-	require.Equal(t, "weightsmaize", readFilesAfterReplacement(t, 0o500))
+	require.Equal(t, "weightsmaize", readFilesAfterReplacement(t, 0o500, false))
+}
+
+func TestReplacedFileInTheDataDirectoryStaysHidden(t *testing.T) {
+	require.Equal(t, "weightsmaize", readFilesAfterReplacement(t, 0o700, true))
 }
 
 func TestReplacedFileInAWritableDirectoryStaysHidden(t *testing.T) {
-	knownbug.ExpectFailure(t, "SECURITY-3", readFilesAfterReplacement(t, 0o700) == "weightsmaize")
+	knownbug.ExpectFailure(t, "SECURITY-3", readFilesAfterReplacement(t, 0o700, false) == "weightsmaize")
 }
 
-// readFilesAfterReplacement returns what a running process can read in a directory of the given mode.
-func readFilesAfterReplacement(t *testing.T, mode os.FileMode) string {
+// readFilesAfterReplacement returns what a running process can read in a directory of the given mode, which has the WAL if hasWAL is set.
+func readFilesAfterReplacement(t *testing.T, mode os.FileMode, hasWAL bool) string {
 	if !supportsNamespaces() {
 		t.Skip("the kernel does not allow mount namespaces")
 	}
 	directory, hiddenPaths := createNodeFiles(t)
+	if !hasWAL {
+		hiddenPaths[1] = t.TempDir() + "/wal"
+		require.NoError(t, os.Rename(directory+"/wal", hiddenPaths[1]))
+	}
 	require.NoError(t, os.WriteFile(directory+"/settings", []byte("maize"), 0o600))
 	require.NoError(t, os.Symlink("settings", directory+"/link"))
 	require.NoError(t, os.Chmod(directory, mode))

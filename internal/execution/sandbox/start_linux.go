@@ -13,6 +13,7 @@ import (
 // StartCommand starts command so that it and its descendants can neither read nor change the files and directories in
 // hiddenPaths, nor change the directories in readOnlyPaths, nor inspect this process. It returns MechanismNone if it could not
 // hide all of hiddenPaths because the kernel has no mechanism for that. After any other failure, command does not start.
+// If a hidden file has another of hiddenPaths beside it, command can create no entry in their directory, and read no later one.
 func StartCommand(command *exec.Cmd, hiddenPaths []string, readOnlyPaths ...string) (Mechanism, error) {
 	readOnlyPaths, err := resolvePaths(readOnlyPaths...)
 	if err != nil {
