@@ -27,3 +27,7 @@ default, no documented program does so, so that half can come first.
 
 - **Fix:** credentials beside the WAL, which is the default, get the fixed copy of their directory too.
 - **Test:** `TestReplacedFileInTheDataDirectoryStaysHidden`. The expected failure now has its WAL in another directory.
+  `TestDataDirectoryWithCredentialsIsReadOnlyExceptForTheWorkingDirectory` runs a node with the default path.
+- **Failed attempt:** the fixed copy for every directory. `TestAdvice/starting_pipeline` then failed: its task waits for a model file that appears later beside the
+  credentials, and never saw it. No error named the cause. The same would happen with `furrow dev`, and in a home directory with `--credentials mast1.pem`, as in the manual.
+- **What remains:** credentials in another writable directory. Not tried: refusing to start with such a path, which needs another layout for `furrow dev` and the testbed, and an upgrade step.

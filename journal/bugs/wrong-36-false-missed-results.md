@@ -56,3 +56,7 @@ Sketch of a fix:
 - When the reports are complete, the task sends the count on the open subscription. It stores whether the consumer has received it, because today the first acknowledgement ends the report.
 - A count names the deleted task that it stands for, and clients sum by that name. Two tasks may then report the same results, so the old one can count until it is deleted,
   and overlapping updates need no common snapshot.
+
+The sketch was checked against the code, but is not implemented. A count travels only in the reply to `OpenCursor`; the gateway, the API's `resultQueue` and the Go client each pass it on once.
+So it needs a new message on an open subscription, a stored flag in the cursor, and counts by deleted task in the API and both clients, all behind protocol 4.
+`is_missed_count_partial` alone would be a warning, which running consumers that have missed nothing would get too.
