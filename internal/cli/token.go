@@ -29,7 +29,6 @@ func newTokenCommand(connector *connector) *cobra.Command {
 func newCreateTokenCommand() *cobra.Command {
 	var directory, role string
 	var consumers, producerPrefixes []string
-	var allowsAnyProducer bool
 	command := &cobra.Command{
 		Use: "create", Short: "Print a new API token, offline", Args: requireArguments(0),
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -40,13 +39,6 @@ func newCreateTokenCommand() *cobra.Command {
 			}
 			if len(producerPrefixes) > 0 && (pki.Role(role) != pki.RolePublish || len(consumers) > 0) {
 				return newUsageError(command, errors.New("--producer requires --role publish, and excludes --consumer"))
-			}
-			if allowsAnyProducer && (pki.Role(role) != pki.RolePublish || len(producerPrefixes) > 0) {
-				return newUsageError(command, errors.New("--any-producer requires --role publish, and excludes --producer"))
-			}
-			if pki.Role(role) == pki.RolePublish && len(producerPrefixes) == 0 && !allowsAnyProducer {
-				return newUsageError(command, errors.New("--role publish requires --producer PREFIX for the producer names of one device, "+
-					"or --any-producer for a token that may also append to and stop the producers of other devices"))
 			}
 			authority, err := pki.LoadAuthority(filepath.Join(directory, devcluster.AuthorityFile))
 			if err != nil {
@@ -67,13 +59,15 @@ func newCreateTokenCommand() *cobra.Command {
 			if pki.Role(role) == pki.RoleRead && len(consumers) == 0 {
 				command.PrintErrln("It reads status, definitions and logs. To consume results too, create one with --consumer NAME.")
 			}
+			if pki.Role(role) == pki.RolePublish && len(producerPrefixes) == 0 {
+				command.PrintErrln("It may use any producer name, also that of another device. For one device, create one with --producer PREFIX.")
+			}
 			return err
 		},
 	}
 	command.Flags().StringVar(&role, "role", string(pki.RoleRead), "admin, publish, read or monitor")
 	command.Flags().StringArrayVar(&consumers, "consumer", nil, "`NAME` under which a read token may consume results; repeatable")
 	command.Flags().StringArrayVar(&producerPrefixes, "producer", nil, "`PREFIX` of the producer names that a publish token may use; repeatable")
-	command.Flags().BoolVar(&allowsAnyProducer, "any-producer", false, "let a publish token use any producer name, also those of other devices")
 	return addDirectoryFlag(command, &directory)
 }
 

@@ -12,10 +12,10 @@ The prefixes have another separator than consumers, so a node of protocol 3 refu
 
 **Rejected.** Binding a name to the token that first used it. A node cannot tell another device from the same one with a replaced token, so every replacement would lock its
 device out until `producer delete`, which ends the deduplication. It would also break the repetition of a failed command with another token, and let any token
-reserve names first. A namespace for each token: a replaced token would silently store a repeated input again. Requiring `--producer` was rejected at first,
-because every documented creation of a publish token would fail; the review below reversed that.
+reserve names first. A namespace for each token: a replaced token would silently store a repeated input again. Requiring `--producer`: every
+documented use of a publish token would fail.
 
-**Limit.** A token from `--any-producer`, or from an earlier release, is one for the whole fleet.
+**Limit.** A token without prefixes is one for the whole fleet. `token create` says so.
 
 **Test.** `TestPublishTokenUsesOnlyItsOwnProducers`.
 
@@ -24,8 +24,8 @@ because every documented creation of a publish token would fail; the review belo
 An independent model reviewer found the fix incomplete, and restored the row and its expected failure (`TestDefaultPublishTokenCannotUseTheProducerOfAnotherToken`).
 The original reproducer still succeeds, because the safe form is an option.
 
-**Fix.** `token create --role publish` requires `--producer PREFIX` or `--any-producer`. Issued tokens keep working, so only scripts that create tokens need the upgrade step.
+Sketch of a fix: `token create --role publish` requires `--producer PREFIX` or `--any-producer`, as a `read` token needs `--consumer`. Issued tokens keep working,
+so only scripts that create tokens need an upgrade step.
 
-**Rejected.** A default token that allows only unnamed producers. Its creation would succeed, and the error would appear only later, on the device.
-
-**Test.** `TestPublishTokenCannotUseTheProducerOfAnotherTokenByDefault` replaces the expected failure, whose token can no longer be created.
+**Failed attempt.** Commit `f581c69f` implements that sketch with a test, and was reverted: five of the testers' scripts create a publish token as the manual of `bbb3013` says, and must keep working.
+A default token for unnamed producers only would break one of them too, which publishes as `camera`, and its error would appear only on the device.

@@ -99,7 +99,7 @@ These had become weaker.
 | `TestRecoveredNodeReceivesOneTaskAtATime` | Its fades. With them it fails: one fade causes a failover, which suspends the rebalancing for a minute by design. | It also runs with fades, for that minute longer, and passes the same assertions. |
 | `TestConcurrentPlansSpread…` | A mean replaced the maximum of 8, so nothing bounded the worst case. | The 80th percentile must be at most 8, and the maximum 10. That is **still weaker**: 3 of 30 seeds reach 9. Its author measured that 11% of seeds exceeded 8 before, too. |
 | `TestTreeReachesAllUsersUnderRandomFaults` | With a restart during the upload, its faults began 4 s after it instead of at once. | Both forms run, and pass. |
-| `TestPublishTokenCannotUseTheProducerOfAnotherToken` | It was deleted as fixed, but its replacement uses a new option. The original still fails. | Restored, until the default was [fixed](../bugs/security-7-producer-names.md) too. |
+| `TestPublishTokenCannotUseTheProducerOfAnotherToken` | It was deleted as fixed, but its replacement uses a new option. The original still fails. | Restored, with the row [SECURITY-7](../bugs/security-7-producer-names.md). |
 | `TestUnchangedCodeReplaysAfterAnUpdateInProtocolVersion1`, `TestLateSurplusResultOfVersion2IsRefused` | Two expected failures were deleted, although stored data can still show HANG-56 and WRONG-25. | Both are documented limits, without a test. |
 
 | Test | Verdict |

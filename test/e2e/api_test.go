@@ -138,11 +138,11 @@ func testTokensAndRoles(t *testing.T, c *cluster) {
 	c.requireFailure("UNAUTHENTICATED", "", "pipeline", "list", "--config", c.writeConfig(""))
 	c.requireFailure("UNAUTHENTICATED", "", "pipeline", "list", "--config", c.writeConfig("mistyped"))
 
-	config := c.writeConfig(c.createToken("publish", "--any-producer"))
+	config := c.writeConfig(c.createToken("publish"))
 	c.runCommand("line\n", "publish", "roles", "--config", config)
 	c.requireFailure("PERMISSION_DENIED", "", "consume", "roles", "--consumer", "test", "--config", config)
 	c.requireFailure("PERMISSION_DENIED", definition, "pipeline", "submit", "-", "--config", config)
-	require.NotContains(t, c.postJSON(c.createToken("publish", "--any-producer"), "GetPipeline", `{"name": "roles"}`, http.StatusOK), "handler")
+	require.NotContains(t, c.postJSON(c.createToken("publish"), "GetPipeline", `{"name": "roles"}`, http.StatusOK), "handler")
 
 	config = c.writeConfig(c.createToken("read", "--consumer", "test"))
 	require.Equal(t, "1 line\n", c.runCommand("", "consume", "roles", "--consumer", "test", "--count", "1", "--config", config))

@@ -64,7 +64,7 @@ func TestDashboardOfRealCluster(t *testing.T) {
 
 	c.runCommand("", "token", "revoke", token)
 	b.waitForText("#problem", "UNAUTHENTICATED: token .* is revoked")
-	b.signIn(c.createToken("publish", "--any-producer"))
+	b.signIn(c.createToken("publish"))
 	b.waitForText("#problem", "PERMISSION_DENIED")
 	b.signIn(c.createToken("monitor"))
 	b.waitForText("#summary", "Live nodes8")

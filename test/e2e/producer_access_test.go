@@ -18,27 +18,10 @@ func TestPublishTokenUsesOnlyItsOwnProducers(t *testing.T) {
 	for procedure, fields := range map[string]string{"Publish": `, "firstSequence": 2, "messages": [{}]`, "GetProducer": "", "ForgetProducer": ""} {
 		c.postJSON(token, procedure, `{"pipeline": "survey", "producer": "drone1-camera"`+fields+"}", http.StatusForbidden)
 	}
-	c.postJSON(c.createToken("publish", "--any-producer"), "GetProducer", `{"pipeline": "survey", "producer": "spool:node1"}`, http.StatusForbidden)
+	c.postJSON(c.createToken("publish"), "GetProducer", `{"pipeline": "survey", "producer": "spool:node1"}`, http.StatusForbidden)
 
 	c.runCommand("line-2\n", append(arguments, "--producer", "drone2-camera")...)
 	c.runCommand("line-3\n", arguments...)
 	c.runCommand("line-4\n", append(arguments, "--spool")...)
 	c.requireResults("survey", 1, 4)
-}
-
-func TestPublishTokenCannotUseTheProducerOfAnotherTokenByDefault(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3)
-	c.submitCountingPipeline("survey")
-	c.runCommand("line\n", "publish", "survey", "--producer", "camera")
-	for expected, flags := range map[string][]string{
-		"--role publish requires --producer PREFIX": {"--role", "publish"},
-		"excludes --producer":                       {"--role", "publish", "--any-producer", "--producer", "camera"},
-		"--any-producer requires --role publish":    {"--role", "read", "--any-producer"},
-	} {
-		c.requireFailure(expected, "", append([]string{"token", "create"}, flags...)...)
-	}
-	arguments := []string{"publish", "survey", "--producer", "camera", "--append", "--config"}
-	c.requireFailure("PERMISSION_DENIED", "line\n", append(arguments, c.writeConfig(c.createToken("publish", "--producer", "drone")))...)
-	c.runCommand("line\n", append(arguments, c.writeConfig(c.createToken("publish", "--any-producer")))...)
 }

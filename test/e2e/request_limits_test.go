@@ -16,7 +16,7 @@ import (
 func TestRefusedJSONRequestsHaveAnErrorCode(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	token := c.createToken("publish", "--any-producer")
+	token := c.createToken("publish")
 	for messages, expected := range map[string]string{
 		`{"payload": "not base64!"}`:                         "INVALID_ARGUMENT: cannot decode the request",
 		`{"payload": "` + strings.Repeat("A", 25<<20) + `"}`: "TOO_LARGE: the request exceeds",

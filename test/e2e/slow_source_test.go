@@ -20,7 +20,7 @@ func TestSlowSourceDoesNotBlockLargePublishesOfAnotherPipeline(t *testing.T) {
 	c.runCommand(fmt.Sprintf("{name: slow, stages: [{name: only, timeout: 10m, command: [python3, -c, %q]}]}", script), "pipeline", "submit", "-")
 	c.runCommand("{name: idle, stages: [{name: only, handler: identity}]}", "pipeline", "submit", "-")
 	c.waitUntilHealthy("slow")
-	api, token := furrowv1connect.NewFurrowServiceClient(c.newHTTPClient(), "https://"+c.nodes[0].APIAddress), c.createToken("publish", "--any-producer")
+	api, token := furrowv1connect.NewFurrowServiceClient(c.newHTTPClient(), "https://"+c.nodes[0].APIAddress), c.createToken("publish")
 	publish := func(ctx context.Context, pipeline string) error {
 		request := connect.NewRequest(&furrowv1.PublishRequest{Pipeline: pipeline, Messages: []*furrowv1.Message{{Payload: make([]byte, 13<<20)}}})
 		request.Header().Set("Authorization", "Bearer "+token)

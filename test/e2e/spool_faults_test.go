@@ -89,7 +89,7 @@ func TestFailedSpoolingCommandKeepsItsProducer(t *testing.T) {
 	arguments := []string{"publish", "survey", "--spool", "--key-separator", ",", "--address", c.nodes[0].APIAddress}
 	c.requireFailure("--producer", "a,1\nb\n", arguments...)
 	advice := strings.Fields(regexp.MustCompile(`--producer \w+`).FindString(c.lastOutput))
-	api, token := furrowv1connect.NewSpoolServiceClient(c.newHTTPClient(), "https://"+c.nodes[0].APIAddress), c.createToken("publish", "--any-producer")
+	api, token := furrowv1connect.NewSpoolServiceClient(c.newHTTPClient(), "https://"+c.nodes[0].APIAddress), c.createToken("publish")
 	var group errgroup.Group
 	group.SetLimit(32)
 	for range finishedCount {

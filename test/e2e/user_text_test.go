@@ -61,7 +61,7 @@ func testBinaryKeys(t *testing.T, c *cluster) {
 func (c *cluster) failWithPayload(pipeline, payload string) {
 	c.submitHandler(pipeline, "raise ValueError(message.payload.decode())")
 	c.startProcess(pipeline, "publish", pipeline, "--producer", payload, "--file", c.writeFile(pipeline+".txt", payload),
-		"--config", c.writeConfig(c.createToken("publish", "--any-producer")), "--timeout", waitTimeout.String())
+		"--config", c.writeConfig(c.createToken("publish")), "--timeout", waitTimeout.String())
 	c.waitUntil("the task has failed", func() bool { return c.listTasks(pipeline)[0].State == "failed" })
 }
 
