@@ -7,18 +7,19 @@ bug, named by its id where it has one. [Open leads](open-leads.md) are suspicion
 
 - [Draining a backlog on full links](decisions/backlog-drain.md)
 - [Clients on narrow, fading and reordering radios](decisions/client-scarcity.md)
-- [One time scale, and learning the length of fades](decisions/time-scale.md)
-- [When a link of a mesh fails](decisions/route-failures.md)
 - [The control plane on scarce CPUs and stalling disks](decisions/control-plane-scarcity.md)
-- [Logs, deliveries and gateways under scarcity](decisions/log-scarcity.md)
 - [A fleet that is short of CPU](decisions/cpu-overload.md)
 - [Degraded nodes](decisions/degraded-nodes.md)
+- [Logs, deliveries and gateways when the radio, the CPU or the disk is scarce](decisions/log-scarcity.md)
+- [Emulating a mesh of shared cells](decisions/mesh-emulation.md)
 - [Overload: backpressure by lag](decisions/overload.md)
 - [When few nodes inherit all tasks of a class](decisions/overloaded-survivors.md)
 - [Packets per node](decisions/packets-per-node.md)
 - [The radio is the bottleneck, one node at a time](decisions/radio-load.md)
-- [A transport that sends less when its link is full](decisions/transport-scarcity.md)
+- [Where the time goes when radio, CPU or disk is scarce](decisions/scarcity-time-breakdown.md)
 - [Voters that sustained their own overload](decisions/slow-voters.md)
+- [One time scale, and learning the length of fades](decisions/time-scale.md)
+- [A transport that sends less when its link is full](decisions/transport-scarcity.md)
 
 ## Network
 
@@ -32,16 +33,20 @@ bug, named by its id where it has one. [Open leads](open-leads.md) are suspicion
 ## Failover and the replicated log
 
 - [Random placement against copysets](decisions/copysets.md)
+- [Correlated witnesses](decisions/correlated-witnesses.md)
 - [Delivery between tasks](decisions/delivery.md)
 - [Disk marks: resuming after a power loss without all replicas](decisions/disk-marks.md)
 - [Failover time](decisions/failover-time.md)
 - [Failure detection](decisions/failure-detection.md)
+- [Delivery from a follower](decisions/follower-delivery.md)
 - [Hot standbys](decisions/hot-standby.md)
+- [Local verdicts as the usual path](decisions/local-verdicts.md)
 - [Prepared takeover](decisions/prepared-takeover.md)
 - [One recovery budget per receiver](decisions/recovery-budget.md)
 - [Replicated log: disk limits](decisions/replicated-log-disk-limits.md)
 - [Replicated log: quorums with restarted and lost nodes](decisions/replicated-log-quorums.md)
 - [Replicated log: storage by content, and failover in two rounds](decisions/replicated-log-storage-and-failover.md)
+- [A spare follower](decisions/spare-follower.md)
 - [Taking over a task](decisions/task-takeover.md)
 
 ## Consensus, membership and placement
@@ -65,7 +70,6 @@ bug, named by its id where it has one. [Open leads](open-leads.md) are suspicion
 ## Tasks and pipelines
 
 - [Code distribution](decisions/artifacts.md)
-- [Artifacts as chunk trees](decisions/chunk-trees.md)
 - [Keyed state](decisions/keyed-state.md)
 - [Large steps](decisions/large-steps.md)
 - [Live changes](decisions/live-changes.md)
@@ -78,6 +82,7 @@ bug, named by its id where it has one. [Open leads](open-leads.md) are suspicion
 - [Steps and checkpoints in one log](decisions/step-log-and-checkpoints.md)
 - [Subprocess tasks](decisions/subprocess-tasks.md)
 - [The clock of durable timers](decisions/timer-clock.md)
+- [A timer that sets itself shares a checksum](decisions/timer-series.md)
 
 ## Disk, CPU and memory
 
@@ -105,6 +110,7 @@ bug, named by its id where it has one. [Open leads](open-leads.md) are suspicion
 
 - [The baseline](decisions/baseline.md)
 - [Tests that were changed, or that failed now and then](decisions/changed-tests.md)
+- [Artifacts as chunk trees](decisions/chunk-trees.md)
 - [Failures and duration of `make test`](decisions/continuous-integration.md)
 - [Design review](decisions/design-review.md)
 - [Fault scenarios after the fixes of protocol 3](decisions/fault-scenarios.md)
@@ -113,6 +119,7 @@ bug, named by its id where it has one. [Open leads](open-leads.md) are suspicion
 - [Why the 600-node runs use several machines](decisions/many-machines.md)
 - [Comparing with Flink, JetStream and Restate](decisions/peer-comparison.md)
 - [Emulating the radio inside each process](decisions/radio-emulator.md)
+- [When a link of a mesh fails](decisions/route-failures.md)
 - [What the testbed's scenarios found](decisions/testbed-findings.md)
 - [A testbed whose record can be trusted](decisions/testbed.md)
 - [Whole-node simulation](decisions/whole-node-simulation.md)

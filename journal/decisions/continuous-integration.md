@@ -112,6 +112,9 @@ group of their own after this run. The run passed, but took 10.8 minutes, for tw
 jobs little time. And the jobs in real time started 278 s late: they depended on the installation of packages, and `make`
 started them only when the next job ended. The installation now precedes all jobs.
 
+With that layout, a clean clone of `653b3759` passed in 5 min 26 s, with 6,200 s of CPU time, a partly cold build cache, and some other work on the machine.
+The longest jobs were the deterministic tests (326 s) and the testbed's (289 s).
+
 `t.Parallel()` in the slowest tests of `internal/platform/wal` did not help. With the race detector on 3 cores, the package
 took 396 s of CPU time, mostly in the kernel, against 143 s for the serial tests on 8 cores. They stay serial.
 
