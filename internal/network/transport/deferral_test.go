@@ -55,7 +55,9 @@ func TestExchangesNeedNoPacketsForAcks(t *testing.T) {
 					a.answerMessages(replyBytes, answerBytes)
 					a.sendRequests(2)
 				}
-				countAcks := func() uint64 { return a.Stats().AckOnlyPacketCount + b.Stats().AckOnlyPacketCount }
+				countAcks := func() uint64 {
+					return a.Stats().Overhead[PurposeAck].Packets + b.Stats().Overhead[PurposeAck].Packets
+				}
 				initialCount := countAcks()
 				a.sendRequests(100)
 				require.Equal(t, initialCount, countAcks())

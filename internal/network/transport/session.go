@@ -65,8 +65,10 @@ func (s *session) isConfirmed() bool { return !s.member.IsZero() }
 func (s *session) isHealthy() bool { return !s.isSuspect && s.sentCount < rekeyPacketCount }
 
 // getIPHeaderBytes returns the size of the IP and UDP headers of a packet.
-func (s *session) getIPHeaderBytes() int {
-	if s.address.Addr().Is4() {
+func (s *session) getIPHeaderBytes() int { return getIPHeaderBytes(s.address) }
+
+func getIPHeaderBytes(address netip.AddrPort) int {
+	if address.Addr().Is4() {
 		return pathmtu.IPv4HeaderBytes
 	}
 	return pathmtu.IPv6HeaderBytes
