@@ -104,6 +104,8 @@ func (c *Checker) Observe(record Record) {
 		c.observeFailure(c.findings.topology.Endpoints[event.Task].Pipeline, "not running at the end: "+event.Detail, event.IsDataUnavailable)
 	case *ControlStalled:
 		c.findings.report(Liveness, "%s", event.Detail)
+	case *DeadlinePassed:
+		c.flow.observeDeadline()
 	case *Delivered:
 		c.flow.deliverResult(event)
 		c.quorum.observeResult(event.Pipeline)
@@ -174,6 +176,11 @@ func (c *Checker) Finish() []Violation {
 	c.quorum.setUnaffected(nil)
 	c.flow.finish()
 	c.flow.spools.finish()
+	return c.Abort()
+}
+
+// Abort ends a history that was cut short, and returns all violations. Messages that are still in flight are none.
+func (c *Checker) Abort() []Violation {
 	f := &c.findings
 	f.reportUnexcusedLosses()
 	if count := f.countSafetyViolations() - c.countBeforeAlteredDisk; f.coverage.AlteredDisks > 0 && count > 0 {

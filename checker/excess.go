@@ -66,11 +66,15 @@ func (f *findings) reportLoss(pipeline int, promise Promise, format string, argu
 	}
 }
 
+func (t *excessTable) isExcused(pipeline int) bool {
+	isExplicit := func(excess *Excess) bool { return excess != nil && excess.Error != "" }
+	return isExplicit(t.pipelines[pipeline]) || isExplicit(t.quorum) && !slices.Contains(t.unaffected, pipeline)
+}
+
 func (f *findings) reportUnexcusedLosses() {
 	table := &f.excesses
-	isExplicit := func(excess *Excess) bool { return excess != nil && excess.Error != "" }
 	for _, pipeline := range slices.Sorted(maps.Keys(table.pending)) {
-		if isExplicit(table.pipelines[pipeline]) || isExplicit(table.quorum) && !slices.Contains(table.unaffected, pipeline) {
+		if table.isExcused(pipeline) {
 			continue
 		}
 		for _, violation := range table.pending[pipeline] {

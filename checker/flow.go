@@ -19,6 +19,7 @@ type flow struct {
 	// emissions holds, by digest, every message that may still be received for the first time or acknowledged.
 	emissions map[uint64]*emission
 	spools    *spoolChecks
+	overdue   overdueTable
 }
 
 // sender is the state of one Endpoint.
@@ -84,7 +85,7 @@ func (o emissionOrder) isBefore(other emissionOrder) bool {
 }
 
 func newFlow(findings *findings) *flow {
-	f := &flow{findings: findings, emissions: map[uint64]*emission{}, spools: newSpoolChecks(findings)}
+	f := &flow{findings: findings, emissions: map[uint64]*emission{}, spools: newSpoolChecks(findings), overdue: overdueTable{}}
 	for id := range findings.topology.Endpoints {
 		history := stepHistory{tentative: map[uint64][]*step{}}
 		f.senders = append(f.senders, sender{edges: map[EndpointID][]*slot{}, lastConsumed: map[EndpointID]emissionOrder{}, history: history})
@@ -122,6 +123,7 @@ func (f *flow) acknowledge(message Message) {
 func (f *flow) stopProducer(event *ProducerStopped) {
 	f.senders[event.Producer].isStopped = true
 	f.senders[event.Producer].unacknowledgedCount += event.UnpublishedCount
+	f.overdue[f.topology.Endpoints[event.Producer].Pipeline] += event.UnpublishedCount
 }
 
 func (f *flow) observeSync(node string, digest uint64) {
@@ -312,14 +314,18 @@ func (f *flow) haveProducersStopped() bool {
 	return true
 }
 
+func (s *sender) measureTail() (stepCount int, hasOutputs bool) {
+	if s.keyed != nil {
+		return s.keyed.measureTail()
+	}
+	return s.history.measureTail()
+}
+
 func (f *flow) isDrained() bool {
 	for id := range f.senders {
 		from := &f.senders[id]
 		// Trailing steps without outputs stay tentative, because no reader can accept them.
-		stepCount, hasOutputs := from.history.measureTail()
-		if from.keyed != nil {
-			stepCount, hasOutputs = from.keyed.measureTail()
-		}
+		stepCount, hasOutputs := from.measureTail()
 		if from.unacknowledgedCount > 0 || hasOutputs || stepCount < from.queuedInputCount || len(from.edges[consumer]) > 0 {
 			return false
 		}

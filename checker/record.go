@@ -205,3 +205,7 @@ type TaskStopped struct {
 // ControlStalled is recorded at the end of delivery if, although the quorum was not destroyed, the cluster accepts no
 // submission or has not admitted a node.
 type ControlStalled struct{ Detail string }
+
+// DeadlinePassed is recorded at the time by which every message must be delivered. The history may go on, so that
+// messages that are late can be told from those that are lost.
+type DeadlinePassed struct{}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/netip"
 	"os"
@@ -84,6 +85,8 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&f.reportPath, "report", "", "write the report to this JSON `file`, and an HTML page beside it")
 	flags.Uint64Var(&f.seed, "seed", 0, "replace the scenario's seed")
 	flags.DurationVar(&f.duration, "duration", 0, "replace the scenario's duration, for development")
+	flags.Float64Var(&f.options.LoadFactor, "load-factor", 1, "multiply all input rates by this `factor`")
+	flags.DurationVar(&f.options.MaxOvertime, "max-overtime", 5*time.Minute, "how long to wait for messages that have missed the delivery deadline")
 	flags.StringVar((*string)(&f.options.Storage), "storage", string(worker.StorageAuto),
 		"where data directories are: disk, tmpfs, or auto (tmpfs above 20 nodes on a machine)")
 	flags.BoolVar(&f.options.KeepsFiles, "keep", false, "keep the nodes' logs even if no promise was broken")
@@ -116,6 +119,12 @@ func (f *runFlags) completeOptions(command *cobra.Command) (err error) {
 	}
 	if kinds := []worker.Storage{worker.StorageAuto, worker.StorageDisk, worker.StorageTmpfs}; !slices.Contains(kinds, options.Storage) {
 		return fmt.Errorf("--storage %q is unknown: expected one of %v", options.Storage, kinds)
+	}
+	if !(options.LoadFactor > 0) || math.IsInf(options.LoadFactor, 0) {
+		return fmt.Errorf("--load-factor %v must be positive and finite", options.LoadFactor)
+	}
+	if options.MaxOvertime < 0 {
+		return fmt.Errorf("--max-overtime %v is negative", options.MaxOvertime)
 	}
 	if options.RemoteWorkerCount < 0 {
 		return fmt.Errorf("--workers %d is negative", options.RemoteWorkerCount)

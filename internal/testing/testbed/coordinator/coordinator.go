@@ -31,6 +31,10 @@ type Options struct {
 	// Seed and Duration, if not nil, replace those of the scenario.
 	Seed     *uint64
 	Duration *time.Duration
+	// LoadFactor multiplies all input rates.
+	LoadFactor float64
+	// MaxOvertime bounds the wait for the messages that have missed the delivery deadline.
+	MaxOvertime time.Duration
 
 	// Listener accepts RemoteWorkerCount workers. If that is 0, one worker runs in this process, with LocalWorker.
 	Listener          net.Listener
@@ -65,8 +69,8 @@ type session struct {
 	notes []string
 }
 
-// Run runs the scenario whose file has the content source. An error means that the run could not be completed; broken
-// promises are in the report.
+// Run runs the scenario whose file has the content source. An error means that the run could not be completed; the
+// report then covers the part that ran. Broken promises are in the report.
 func Run(ctx context.Context, source []byte, options Options) (*report.Report, error) {
 	parsed, err := scenario.Parse(source)
 	if err != nil {
@@ -79,14 +83,16 @@ func Run(ctx context.Context, source []byte, options Options) (*report.Report, e
 	s.ctx, s.abort = context.WithCancelCause(ctx)
 	defer s.abort(nil)
 
-	var result *report.Report
+	result := &report.Report{Scenario: parsed.Name, Seed: parsed.Seed, LoadFactor: options.LoadFactor, Notes: s.notes}
 	if err = s.connectMachines(source); err == nil {
-		result, err = s.runScenario()
+		err = s.runScenario(result)
 	}
 	if cause := context.Cause(s.ctx); err != nil && cause != nil {
 		err = cause
 	}
-	s.abort(nil)
+	if s.abort(nil); err != nil {
+		result.Error = err.Error()
+	}
 	keepsFiles := err != nil || len(result.Violations) > 0 || options.KeepsFiles || options.ProfiledNodeCount > 0
 	return result, errors.Join(err, s.shutDownMachines(keepsFiles))
 }
@@ -99,6 +105,9 @@ func (s *session) applyOverrides() {
 	if duration := s.options.Duration; duration != nil && *duration != s.scenario.Duration {
 		s.addNote("the duration is %v instead of the scenario's %v; later faults are left out", *duration, s.scenario.Duration)
 		s.scenario.Duration = *duration
+	}
+	if s.scenario.ScaleLoad(s.options.LoadFactor); s.options.LoadFactor != 1 {
+		s.addNote("all input rates are multiplied by %v", s.options.LoadFactor)
 	}
 	if s.options.ReducesWakeups {
 		s.addNote("nodes were pinned to cores, with a timer slack")

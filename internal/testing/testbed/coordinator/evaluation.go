@@ -25,8 +25,12 @@ type evaluation struct {
 	meter   *measure.Meter
 	// position is the time up to which the history has been evaluated.
 	position time.Duration
-	// deliveryEnd is the time after which messages no longer count.
-	deliveryEnd                 time.Duration
+	// deliveryEnd is the end of the measured period. The checker goes on until checkEnd, while overdue messages arrive.
+	deliveryEnd, checkEnd time.Duration
+	hasDeadlinePassed     bool
+	// lastArrival is the time of the latest acknowledgement or result.
+	lastArrival                 time.Duration
+	measuredEdgeBytes           int64
 	warmupEdgeBytes             int64
 	publishedCount, resultCount int
 }
@@ -35,7 +39,7 @@ func newEvaluation(s *session, clients *clientControl) *evaluation {
 	roundTripTime := overrideRadio(radio.Conditions{}, s.scenario.Network).RoundTripTime
 	publishProbe := func(id checker.EndpointID) { clients.publishProbes([]checker.EndpointID{id}, s.now()) }
 	e := &evaluation{
-		session: s, clients: clients, deliveryEnd: never,
+		session: s, clients: clients, deliveryEnd: never, checkEnd: never,
 		checker: checker.New(s.plan.Topology, max(minMaxStall, maxStallRoundTrips*roundTripTime)),
 	}
 	e.meter = measure.NewMeter(s.plan, roundTripTime, publishProbe, func(event *checker.DataDestroyed) {
@@ -50,12 +54,21 @@ func (e *evaluation) advance() {
 	var records []checker.Record
 	records, e.position = e.merger.Release()
 	for _, record := range records {
-		if record.Time <= e.deliveryEnd || isClosingEvent(record.Event) {
+		e.checkDeadline(record.Time)
+		if record.Time <= e.checkEnd || isClosingEvent(record.Event) {
 			e.observe(record)
 		}
 	}
+	e.checkDeadline(e.position)
 	for _, violation := range e.checker.Violations()[knownCount:] {
 		e.printProgress("violation of %s: %s", violation.Promise, violation.Detail)
+	}
+}
+
+func (e *evaluation) checkDeadline(now time.Duration) {
+	if now > e.deliveryEnd && !e.hasDeadlinePassed {
+		e.hasDeadlinePassed = true
+		e.checker.Observe(checker.Record{Time: e.deliveryEnd, Event: &checker.DeadlinePassed{}})
 	}
 }
 
@@ -71,7 +84,12 @@ func isClosingEvent(event any) bool {
 
 func (e *evaluation) observe(record checker.Record) {
 	e.checker.Observe(record)
-	e.meter.Observe(record)
+	if !e.hasDeadlinePassed {
+		e.measuredEdgeBytes = e.checker.Coverage().EdgeBytes - e.warmupEdgeBytes
+	}
+	if !e.hasDeadlinePassed || isClosingEvent(record.Event) {
+		e.meter.Observe(checker.Record{Time: min(record.Time, e.deliveryEnd), Node: record.Node, Event: record.Event})
+	}
 	switch event := record.Event.(type) {
 	case *measure.MeasurementStarted:
 		e.warmupEdgeBytes = e.checker.Coverage().EdgeBytes
@@ -79,8 +97,10 @@ func (e *evaluation) observe(record checker.Record) {
 		if e.publishedCount++; event.Message.IsProbe {
 			e.clients.pendingProbeCount--
 		}
+	case *checker.Acknowledged:
+		e.lastArrival = record.Time
 	case *checker.Delivered:
-		e.resultCount++
+		e.resultCount, e.lastArrival = e.resultCount+1, record.Time
 	}
 }
 
@@ -88,9 +108,15 @@ func (e *evaluation) isComplete() bool {
 	return e.clients.pendingProbeCount == 0 && !e.meter.HasOpenSamples() && e.checker.IsComplete()
 }
 
-func (e *evaluation) finish(result *report.Report) {
-	result.Violations = append([]checker.Violation{}, e.checker.Finish()...)
+// finish writes the violations and the figures. If isCutShort, messages in flight do not count as lost.
+func (e *evaluation) finish(result *report.Report, isCutShort bool) {
+	finishChecks := e.checker.Finish
+	if isCutShort {
+		finishChecks = e.checker.Abort
+	}
+	result.Violations = append([]checker.Violation{}, finishChecks()...)
+	result.OverdueMessages = e.checker.CountOverdue()
 	result.Checked, result.BeyondPromises = e.checker.Coverage(), e.checker.ListExcesses()
-	result.Radio.Payload = result.Checked.EdgeBytes - e.warmupEdgeBytes
+	result.Radio.Payload = e.measuredEdgeBytes
 	e.meter.Finish(result)
 }

@@ -109,7 +109,7 @@ func (s *session) connectMachines(scenarioSource []byte) error {
 	return s.forEachMachine(func(m *machine) error {
 		setup := worker.Setup{
 			MachineIndex: m.index, MachineCount: machineCount, ScenarioSource: scenarioSource, Seed: s.scenario.Seed,
-			NodeCount: m.nodeCount, Storage: s.options.Storage,
+			LoadFactor: s.options.LoadFactor, NodeCount: m.nodeCount, Storage: s.options.Storage,
 			ReducesWakeups: s.options.ReducesWakeups, HasDebugLog: s.options.HasDebugLog,
 		}
 		if err := m.call(context.WithoutCancel(s.ctx), "Setup", setup, &m.Machine); err != nil {

@@ -21,6 +21,8 @@ const (
 	maxUnrecoveredDetails = 100
 	// maxMoveTime bounds the time between the last report of a moved task's old owner and the first of its new one.
 	maxMoveTime = 5 * time.Second
+	// stuckTimeout is the time without any arrival after which overdue messages count as lost or stuck.
+	stuckTimeout = 30 * time.Second
 )
 
 var errTimeout = errors.New("timed out")
@@ -35,18 +37,21 @@ type run struct {
 	evaluation *evaluation
 	// measurementStart is the end of warmup, or never while the cluster is starting.
 	measurementStart time.Duration
-	result           report.Report
+	// isCutShort means that the run ended while messages could still arrive.
+	isCutShort bool
+	result     *report.Report
 }
 
-func (s *session) runScenario() (*report.Report, error) {
+// runScenario fills result, as far as the run gets.
+func (s *session) runScenario(result *report.Report) error {
 	authority, err := pki.GenerateAuthority()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	clients := &clientControl{session: s}
-	r := &run{session: s, fleet: newFleet(s, authority, clients), evaluation: newEvaluation(s, clients), measurementStart: never}
+	r := &run{session: s, fleet: newFleet(s, authority, clients), evaluation: newEvaluation(s, clients), measurementStart: never, result: result}
 	if r.admin, err = newAdmin(s, authority); err != nil {
-		return nil, err
+		return err
 	}
 	r.injector = &injector{fleet: r.fleet, admin: r.admin}
 	r.prober = &prober{fleet: r.fleet, admin: r.admin, refusers: map[string]*node{}}
@@ -58,10 +63,10 @@ func (s *session) runScenario() (*report.Report, error) {
 	}
 	err = r.runSteps()
 	s.abort(err)
-	if background.Wait(); err != nil {
-		return nil, err
-	}
-	return &r.result, nil
+	background.Wait()
+	r.isCutShort = r.isCutShort || err != nil
+	r.completeReport()
+	return err
 }
 
 func (r *run) runSteps() error {
@@ -79,8 +84,8 @@ func (r *run) runSteps() error {
 		measureStep(&r.result.Startup.FillSeconds, r.fillKeyedState),
 		r.applyLoad,
 		r.waitForDelivery,
+		r.waitForOverdueMessages,
 		r.closeHistory,
-		func() error { return r.loop.Call(r.ctx, r.completeReport) },
 	} {
 		if err := step(); err != nil {
 			return err
@@ -130,7 +135,7 @@ func (r *run) applyLoad() error {
 		r.measurementStart, r.evaluation.deliveryEnd = start, end+worker.DeliveryTimeout
 		warmup := measure.Period{Start: warmupStart, End: start}
 		r.fleet.baseline = warmup.SelectLastThird()
-		r.evaluation.meter.SetWarmup(warmup)
+		r.evaluation.meter.SetLoad(warmup, end)
 		r.fleet.placeProducers()
 		r.injector.runAt(start, r.startMeasurement)
 		r.injector.scheduleFaults(start)
@@ -179,6 +184,9 @@ func (r *run) waitForDelivery() error {
 		if !isComplete && e.position < e.deliveryEnd {
 			return false
 		}
+		if isComplete && !e.hasDeadlinePassed {
+			e.checkEnd = e.position
+		}
 		e.deliveryEnd, r.prober.isStopped = min(e.deliveryEnd, e.position), true
 		stopped = r.fleet.listStoppedTasks()
 		if stall := r.prober.findControlStall(faultsEnd); stall != nil {
@@ -192,6 +200,25 @@ func (r *run) waitForDelivery() error {
 		return err
 	}
 	return r.waitForMoves(stopped)
+}
+
+// waitForOverdueMessages extends the checks, but not the measured period, for as long as messages arrive.
+func (r *run) waitForOverdueMessages() error {
+	e := r.evaluation
+	return r.waitUntil(r.options.MaxOvertime+workerTimeout, func() bool {
+		isArriving := e.checkEnd == never && !e.checker.IsComplete() && e.position-e.lastArrival < stuckTimeout
+		if isArriving && e.position < e.deliveryEnd+r.options.MaxOvertime {
+			return false
+		}
+		if r.isCutShort = isArriving; isArriving {
+			r.addNote("overdue messages were still arriving after --max-overtime %v, so the rest were not checked for loss", r.options.MaxOvertime)
+		}
+		if e.checker.IsComplete() {
+			r.result.DeliveryMS = new(measure.ConvertToMilliseconds(max(0, e.lastArrival-r.measurementStart-r.scenario.Duration)))
+		}
+		e.checkEnd = min(e.checkEnd, e.position)
+		return true
+	})
 }
 
 // waitForMoves records the tasks of stopped as unrecovered, except those that the deadline has caught in a planned
@@ -251,7 +278,10 @@ func (r *run) closeHistory() error {
 }
 
 func (r *run) completeReport() {
-	result := &r.result
+	result := r.result
+	if result.MeasuredSeconds == 0 && r.now() > r.measurementStart {
+		result.MeasuredSeconds = (r.now() - r.measurementStart).Round(time.Millisecond).Seconds()
+	}
 	for _, m := range r.machines {
 		result.Machines = append(result.Machines, report.Machine{
 			CoreCount: m.CoreCount, NodeCount: m.nodeCount, Storage: string(m.Storage),
@@ -264,6 +294,6 @@ func (r *run) completeReport() {
 	if lateness := r.injector.maxLateness; lateness > injectionMargin {
 		r.addNote("the testbed was overloaded, and started or ended faults up to %v late", lateness.Round(time.Millisecond))
 	}
-	result.Scenario, result.Seed, result.Notes = r.scenario.Name, r.scenario.Seed, r.notes
-	r.evaluation.finish(result)
+	result.Notes = r.notes
+	r.evaluation.finish(result, r.isCutShort)
 }

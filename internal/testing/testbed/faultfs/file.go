@@ -52,6 +52,7 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 	} else {
 		f.unsynced = append(f.unsynced, write{offset, bytes.Clone(data)})
 	}
+	f.fs.meter.WrittenBytes += int64(len(data))
 	f.size += growth
 	f.fs.usedBytes += growth
 	f.fs.peakBytes = max(f.fs.peakBytes, f.fs.usedBytes)
@@ -87,6 +88,8 @@ func (f *file) Size() (int64, error) {
 
 // Sync covers only the writes that precede the call, and they stay unsynced throughout the delay.
 func (f *file) Sync() error {
+	f.fs.startSync()
+	defer f.fs.finishSync()
 	f.syncMutex.Lock()
 	defer f.syncMutex.Unlock()
 	f.fs.mutex.Lock()

@@ -47,6 +47,7 @@ type FS struct {
 	undo       *undoLog // nil unless conditions.KeepsRollback
 	usedBytes  int64
 	peakBytes  int64
+	meter      syncMeter
 }
 
 // New returns a file system without faults.
@@ -121,6 +122,8 @@ func (f *FS) Remove(path string) error {
 
 // SyncDirectory implements vfs.FS.
 func (f *FS) SyncDirectory(directory string) error {
+	f.startSync()
+	defer f.finishSync()
 	time.Sleep(f.getConditions().SyncDelay)
 	f.mutex.Lock()
 	for path, state := range f.files {

@@ -36,6 +36,7 @@ var eventTypes = []reflect.Type{
 	reflect.TypeFor[Status](),
 	reflect.TypeFor[VotersChanged](),
 	reflect.TypeFor[LeaveCommitted](),
+	reflect.TypeFor[NodeStatusChanged](),
 	reflect.TypeFor[Usage](),
 	reflect.TypeFor[HostUsage](),
 }

@@ -67,6 +67,12 @@ type VotersChanged struct {
 // LeaveCommitted is recorded by each voter when the control state stops counting a node as up.
 type LeaveCommitted struct{ Node string }
 
+// NodeStatusChanged is recorded by each voter when a node starts or stops being drained or degraded.
+type NodeStatusChanged struct {
+	Node                   string
+	IsDraining, IsDegraded bool
+}
+
 // Usage is the resource use of a node, or of the clients of one process, since its previous Usage.
 type Usage struct {
 	// IsMeasured means that the period lies between the end of warmup and the end of delivery.
@@ -82,6 +88,9 @@ type Usage struct {
 	ReceivedBytes             int64
 	// OverflowPackets counts the packets that met a full queue of the node's link.
 	OverflowPackets int64
+	// UplinkTime and DownlinkTime are the times for which the node's link was in use, and SyncTime is that with an fsync in progress.
+	UplinkTime, DownlinkTime, SyncTime time.Duration
+	WrittenBytes, SyncCount            int64
 	// RingWaitTime is the time for which the node was blocked because the testbed read its records too slowly.
 	RingWaitTime time.Duration
 
@@ -92,6 +101,6 @@ type Usage struct {
 // HostUsage is the CPU use of one machine since its previous HostUsage.
 type HostUsage struct {
 	Machine int
-	// BusyTime and TotalTime are summed over the cores.
-	BusyTime, TotalTime time.Duration
+	// These are summed over the cores. BusyTime includes StealTime.
+	BusyTime, StealTime, TotalTime time.Duration
 }

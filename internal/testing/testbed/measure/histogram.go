@@ -47,7 +47,7 @@ func (h *Histogram) Summarize() report.Distribution {
 		return 0
 	}
 	return report.Distribution{
-		Count: h.count, P50: findPercentile(500), P99: findPercentile(990), P999: findPercentile(999), Max: ConvertToMilliseconds(h.maximum),
+		Count: h.count, P50: findPercentile(500), P90: findPercentile(900), P99: findPercentile(990), P999: findPercentile(999), Max: ConvertToMilliseconds(h.maximum),
 	}
 }
 

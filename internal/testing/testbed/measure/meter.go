@@ -32,14 +32,18 @@ type run struct {
 	tasks *TaskTable
 	now   time.Duration
 	// start is the end of warmup.
-	start     time.Duration
-	baseline  Period
-	hasQuorum bool
+	start, loadEnd time.Duration
+	baseline       Period
+	hasQuorum      bool
 	// losses holds the nodes that are lost now.
 	losses   map[string]*loss
 	faults   map[*Fault]*faultState
 	faultLog []*faultState
+	// templates holds the samples of each entry of the scenario's pipelines.
+	templates map[string]*templateSamples
 }
+
+type templateSamples struct{ latencies, failovers Histogram }
 
 // loss is one period in which a node is lost.
 type loss struct {
@@ -63,7 +67,10 @@ type faultState struct {
 func NewMeter(plan *workload.Plan, roundTripTime time.Duration, publishProbe func(checker.EndpointID), onDestroyed func(*checker.DataDestroyed)) *Meter {
 	shared := &run{
 		plan: plan, tasks: NewTaskTable(plan), start: never, hasQuorum: true,
-		losses: map[string]*loss{}, faults: map[*Fault]*faultState{},
+		losses: map[string]*loss{}, faults: map[*Fault]*faultState{}, templates: map[string]*templateSamples{},
+	}
+	for _, pipeline := range plan.Pipelines {
+		shared.templates[pipeline.Template.Name] = &templateSamples{}
 	}
 	catchUps := newCatchUpTracker(shared, roundTripTime)
 	failovers, moves := newFailoverTracker(shared, catchUps, publishProbe), newMoveTracker(shared)
@@ -80,9 +87,9 @@ func NewMeter(plan *workload.Plan, roundTripTime time.Duration, publishProbe fun
 	}}
 }
 
-// SetWarmup must be called before any message of the load is published.
-func (m *Meter) SetWarmup(warmup Period) {
-	m.run.start, m.run.baseline = warmup.End, warmup.SelectLastThird()
+// SetLoad must be called before any message of the load is published. The load ends at end.
+func (m *Meter) SetLoad(warmup Period, end time.Duration) {
+	m.run.start, m.run.baseline, m.run.loadEnd = warmup.End, warmup.SelectLastThird(), end
 }
 
 // Observe takes the next record.
@@ -103,7 +110,7 @@ func (m *Meter) HasOpenSamples() bool {
 	return false
 }
 
-// Finish writes the figures to result, whose Machines and Radio.Payload must be set.
+// Finish writes the figures to result, whose Machines, OverdueMessages, DeliveryMS and Radio.Payload must be set.
 func (m *Meter) Finish(result *report.Report) {
 	for _, current := range m.trackers {
 		current.finish(result)
@@ -135,6 +142,10 @@ func (r *run) isLost(node string) bool { return r.losses[node] != nil }
 func (r *run) isLive(node string) bool { return r.losses[node] == nil }
 
 func (r *run) getPipeline(id checker.EndpointID) int { return r.plan.Topology.Endpoints[id].Pipeline }
+
+func (r *run) getTemplate(pipeline int) *templateSamples {
+	return r.templates[r.plan.Pipelines[pipeline].Template.Name]
+}
 
 // convertInstant returns the seconds between the end of warmup and instant.
 func (r *run) convertInstant(instant time.Duration) float64 {

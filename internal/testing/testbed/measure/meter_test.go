@@ -43,7 +43,7 @@ func newTestRun() *testRun {
 	r.trace(-1, sourceTask, history.LogRepaired, 1, "a", "b", "c")
 	r.acquire(-1, sinkTask, "d", 1)
 	r.trace(-1, sinkTask, history.LogRepaired, 1, "d", "e", "f")
-	r.SetWarmup(Period{End: testWarmup})
+	r.SetLoad(Period{End: testWarmup}, toInstant(50_000))
 	return r
 }
 
@@ -99,7 +99,7 @@ func (r *testRun) finish() (result report.Report) {
 }
 
 func describeSingleSample(milliseconds float64) report.Distribution {
-	return report.Distribution{Count: 1, P50: milliseconds, P99: milliseconds, P999: milliseconds, Max: milliseconds}
+	return report.Distribution{Count: 1, P50: milliseconds, P90: milliseconds, P99: milliseconds, P999: milliseconds, Max: milliseconds}
 }
 
 func TestFailoverEndsWithTheReplacementsOwnOutput(t *testing.T) {
@@ -255,6 +255,7 @@ func TestHistogramNeverUnderstates(t *testing.T) {
 	summary := samples.Summarize()
 	require.Equal(t, 1000.0, summary.Max)
 	require.InDelta(t, 500.25, summary.P50, 0.25)
+	require.InDelta(t, 900.5, summary.P90, 0.5)
 	require.InDelta(t, 990.5, summary.P99, 0.5)
 }
 
@@ -275,4 +276,47 @@ func TestOnlyANewPlannedEpochCompletesAPlannedMove(t *testing.T) {
 	require.False(t, runInEpoch(1, true), "same epoch")
 	require.False(t, runInEpoch(2, false), "failover")
 	require.True(t, runInEpoch(3, true))
+}
+
+func TestMovesAreCountedByCause(t *testing.T) {
+	t.Parallel()
+	r := newTestRun()
+	moveAsPlanned := func(at int, node string, epoch uint64) {
+		r.acquire(at, sourceTask, node, epoch)
+		r.record(at+10, "f", &history.Trace{Message: history.TaskAssigned, Task: r.formatID(sourceTask), Epoch: epoch, Node: node, IsPlanned: true})
+	}
+	r.record(900, "f", &history.NodeStatusChanged{Node: "a", IsDegraded: true})
+	r.record(950, "f", &history.NodeStatusChanged{Node: "a"})
+	moveAsPlanned(1000, "b", 2)
+	r.record(1900, "f", &history.NodeStatusChanged{Node: "b", IsDraining: true})
+	moveAsPlanned(2000, "a", 3)
+	moveAsPlanned(5000, "c", 4)
+	moveAsPlanned(6000, "a", 5)
+	r.disconnect(7000, true, "d")
+	r.acquire(7500, sinkTask, "e", 2)
+	require.Equal(t, report.Moves{Failure: 1, Degradation: 1, Rebalancing: 2, Drain: 1}, r.finish().Moves)
+}
+
+func TestOnlyTheLastPeriodDecidesWhetherALoadIsSustained(t *testing.T) {
+	t.Parallel()
+	for scheduledAt, expected := range map[int]bool{19_000: true, 21_000: false} {
+		r := newTestRun()
+		r.deliver(scheduledAt+2500, scheduledAt, 1)
+		r.deliver(40_100, 40_000, 1)
+		result := report.Report{DeliveryMS: new(0.0)}
+		r.Finish(&result)
+		require.Equal(t, expected, result.IsSustained)
+		require.Equal(t, result.Latency, result.Pipelines["p"].Latency)
+	}
+}
+
+func TestStealTimeGetsANote(t *testing.T) {
+	t.Parallel()
+	r := newTestRun()
+	r.record(1000, "", &history.HostUsage{BusyTime: 5, StealTime: 3, TotalTime: 10})
+	r.record(2000, "", &history.HostUsage{BusyTime: 5, StealTime: 1, TotalTime: 10})
+	result := report.Report{Machines: make([]report.Machine, 1)}
+	r.Finish(&result)
+	require.Equal(t, report.Machine{MeanCPU: 0.5, PeakCPU: 0.5, Steal: 0.2, PeakSteal: 0.3}, result.Machines[0])
+	require.Contains(t, result.Notes[0], "steal time")
 }

@@ -12,59 +12,95 @@ import (
 // sameOccasionTime is the time within which the failovers of one node's tasks count as one false failover.
 const sameOccasionTime = time.Second
 
-// moveTracker counts moved tasks and false failovers. A move away from a node without a fault is a false failover
+// moveTracker counts moved tasks by cause, and false failovers. A move away from a node without a fault is a false failover
 // unless its proposer reports it as planned.
 type moveTracker struct {
 	*run
-	movedCount int
-	// unexplained holds the moves from nodes without a fault that have not been reported as planned.
-	unexplained []move
+	moves []move
+	// planned holds the assignments that their proposers have reported as planned, which may be after the move.
+	planned map[assignment]bool
+	// statuses holds what the voters have last reported of each node, and degradedUntil the end of its last degradation.
+	statuses      map[string]history.NodeStatusChanged
+	degradedUntil map[string]time.Duration
+}
+
+type assignment struct {
+	task  checker.EndpointID
+	epoch uint64
 }
 
 type move struct {
-	task  checker.EndpointID
-	epoch uint64
-	from  string
-	at    time.Duration
+	assignment
+	from string
+	at   time.Duration
+	// These describe the node from at the time of the move.
+	wasLost, hadFault, wasDraining, wasDegraded bool
 }
 
-func newMoveTracker(shared *run) *moveTracker { return &moveTracker{run: shared} }
+func newMoveTracker(shared *run) *moveTracker {
+	return &moveTracker{
+		run: shared, planned: map[assignment]bool{},
+		statuses: map[string]history.NodeStatusChanged{}, degradedUntil: map[string]time.Duration{},
+	}
+}
 
 func (t *moveTracker) observeMove(id checker.EndpointID, previous Task, wasOwnerLost bool) {
 	if !t.isMeasured() || previous.Owner == "" {
 		return
 	}
-	t.movedCount++
 	hasFault := slices.ContainsFunc(t.faultLog, func(fault *faultState) bool {
 		return t.now-reactionTime <= fault.end && slices.Contains(fault.Nodes, previous.Owner)
 	})
-	if !wasOwnerLost && !hasFault && t.isLive(previous.Owner) {
-		t.unexplained = append(t.unexplained, move{task: id, epoch: t.tasks.Get(id).Epoch, from: previous.Owner, at: t.now})
-	}
+	status := t.statuses[previous.Owner]
+	t.moves = append(t.moves, move{
+		assignment: assignment{id, t.tasks.Get(id).Epoch}, from: previous.Owner, at: t.now,
+		wasLost: wasOwnerLost || t.isLost(previous.Owner), hadFault: hasFault,
+		wasDraining: status.IsDraining, wasDegraded: status.IsDegraded || t.now < t.degradedUntil[previous.Owner]+reactionTime,
+	})
 }
 
 func (t *moveTracker) observe(record checker.Record) {
-	trace, ok := record.Event.(*history.Trace)
-	if !ok || trace.Message != history.TaskAssigned || !trace.IsPlanned {
-		return
+	switch event := record.Event.(type) {
+	case *history.NodeStatusChanged:
+		if t.statuses[event.Node].IsDegraded {
+			t.degradedUntil[event.Node] = t.now
+		}
+		t.statuses[event.Node] = *event
+	case *history.Trace:
+		if id, found := t.tasks.ids[event.Task]; found && event.Message == history.TaskAssigned && event.IsPlanned {
+			t.planned[assignment{id, event.Epoch}] = true
+		}
 	}
-	if id, found := t.tasks.ids[trace.Task]; found {
-		t.unexplained = slices.DeleteFunc(t.unexplained, func(m move) bool { return m.task == id && m.epoch == trace.Epoch })
+}
+
+func (t *moveTracker) countCause(m move, counts *report.Moves) {
+	switch isPlanned := t.planned[m.assignment]; {
+	case m.wasLost && !isPlanned:
+		counts.Failure++
+	case m.wasDraining:
+		counts.Drain++
+	case m.wasDegraded:
+		counts.Degradation++
+	case isPlanned:
+		counts.Rebalancing++
+	default:
+		counts.Failure++
 	}
 }
 
 func (t *moveTracker) finish(result *report.Report) {
 	occasionEnds := map[string]time.Duration{}
-	for _, m := range t.unexplained {
-		if m.at > occasionEnds[m.from] {
+	for _, m := range t.moves {
+		t.countCause(m, &result.Moves)
+		if !m.wasLost && !m.hadFault && !t.planned[m.assignment] && m.at > occasionEnds[m.from] {
 			occasionEnds[m.from] = m.at + sameOccasionTime
 			result.FalseFailovers++
 			result.FailoverDetails.False = append(result.FailoverDetails.False, report.FalseFailover{Node: m.from, At: t.convertInstant(m.at)})
 		}
 	}
 	result.FalseFailoverRatio = computeRatio(int64(result.FalseFailovers), result.Fades)
-	result.Control.MovedTasks = t.movedCount
-	if t.movedCount > 0 {
-		result.Control.MessagesPerMovedTask = computeRatio(result.Control.Messages, int64(t.movedCount))
+	result.Control.MovedTasks = len(t.moves)
+	if len(t.moves) > 0 {
+		result.Control.MessagesPerMovedTask = computeRatio(result.Control.Messages, int64(len(t.moves)))
 	}
 }

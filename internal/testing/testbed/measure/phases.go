@@ -76,6 +76,7 @@ func (r *failoverResults) add(closed *outage, end time.Duration) {
 func (r *failoverResults) addSample(closed *outage, end time.Duration) {
 	lost := closed.loss
 	r.samples.Add(end - lost.at)
+	r.getTemplate(r.getPipeline(closed.task)).failovers.Add(end - lost.at)
 	lost.cause.failover.Add(end - lost.at)
 	if closed.isResumed() {
 		r.details.WaitedForOldNode++

@@ -11,6 +11,12 @@ import (
 	"furrow.example/furrow/internal/testing/testbed/report"
 )
 
+// Steal time above these fractions of a machine's CPU gets a note.
+const (
+	maxMeanSteal = 0.05
+	maxPeakSteal = 0.2
+)
+
 // resourceTracker sums radio bytes and CPU time over the measured period, and finds the peaks of the whole run.
 type resourceTracker struct {
 	*run
@@ -20,13 +26,14 @@ type resourceTracker struct {
 	fadeCount, controlMessages  int64
 	peakRSSBytes, peakDiskBytes int64
 	packets                     report.Packets
+	diskWrites                  report.DiskWrites
 	links                       map[string]*report.Link
 	hosts                       map[int]hostCPU
 }
 
 type hostCPU struct {
-	busyTime, totalTime time.Duration
-	peak                float64
+	busyTime, stealTime, totalTime time.Duration
+	peak, peakSteal                float64
 }
 
 func newResourceTracker(shared *run) *resourceTracker {
@@ -49,7 +56,10 @@ func (t *resourceTracker) observe(record checker.Record) {
 		}
 	case *history.HostUsage:
 		if host := t.hosts[event.Machine]; t.isMeasured() {
-			t.hosts[event.Machine] = hostCPU{host.busyTime + event.BusyTime, host.totalTime + event.TotalTime, max(host.peak, computeCPUShare(event))}
+			t.hosts[event.Machine] = hostCPU{
+				busyTime: host.busyTime + event.BusyTime, stealTime: host.stealTime + event.StealTime, totalTime: host.totalTime + event.TotalTime,
+				peak: max(host.peak, computeCPUShare(event)), peakSteal: max(host.peakSteal, computeRatio(int64(event.StealTime), int64(event.TotalTime))),
+			}
 		}
 	}
 }
@@ -63,6 +73,8 @@ func (t *resourceTracker) addUsage(node string, usage *history.Usage) {
 	t.ringWaitTime += usage.RingWaitTime
 	t.packets.Total += usage.SentPackets
 	t.packets.Small += usage.SmallPackets
+	t.diskWrites.Bytes += usage.WrittenBytes
+	t.diskWrites.Fsyncs += usage.SyncCount
 	t.fadeCount += usage.FadeCount
 	t.controlMessages += usage.ControlMessages
 	for purpose, byteCount := range usage.SentBytes {
@@ -93,13 +105,19 @@ func (t *resourceTracker) finish(result *report.Report) {
 		result.RadioAmplification = computeRatio(result.Radio.Sent, result.Radio.Payload)
 	}
 	result.PeakRSSBytes, result.PeakDiskBytes, result.CPUSeconds = t.peakRSSBytes, t.peakDiskBytes, t.cpuTime.Seconds()
-	result.Fades, result.Control.Messages = t.fadeCount, t.controlMessages
+	result.Fades, result.Control.Messages, result.DiskWrites = t.fadeCount, t.controlMessages, t.diskWrites
 	if t.ringWaitTime > 0 {
 		result.Notes = append(result.Notes, fmt.Sprintf("the testbed read records too slowly, which blocked nodes for at least %v in total", t.ringWaitTime))
 	}
 	for index := range result.Machines {
 		machine, host := &result.Machines[index], t.hosts[index]
 		machine.MeanCPU, machine.PeakCPU = computeRatio(int64(host.busyTime), int64(host.totalTime)), host.peak
+		machine.Steal, machine.PeakSteal = computeRatio(int64(host.stealTime), int64(host.totalTime)), host.peakSteal
+		if machine.Steal > maxMeanSteal || machine.PeakSteal > maxPeakSteal {
+			result.Notes = append(result.Notes, fmt.Sprintf(
+				"machine %d lost %.0f%% of its CPU to steal time, and %.0f%% in its worst second, which may explain slow samples and false failovers",
+				index, 100*machine.Steal, 100*machine.PeakSteal))
+		}
 		if machine.MeanCPU > report.MaxHostCPU {
 			result.Notes = append(result.Notes, fmt.Sprintf(
 				"machine %d used %.0f%% of its CPU, so the timings measure the host: use more machines", index, 100*machine.MeanCPU))

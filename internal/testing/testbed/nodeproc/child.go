@@ -145,7 +145,7 @@ func (c *child) applyConditions(conditions Conditions) error {
 	c.radio.SetBlocked(conditions.BlockedInbound, conditions.BlockedOutbound)
 	c.radio.SetConditions(conditions.Radio)
 	c.clockOffset.Store(int64(conditions.ClockOffset))
-	c.meter.setMeasured(conditions.IsMeasured)
+	c.meter.setState(conditions.IsMeasured, conditions.IsDisconnected)
 	return errors.Join(c.disk.SetConditions(conditions.Disk), c.profiler.SetEnabled(conditions.IsMeasured))
 }
 
@@ -156,7 +156,7 @@ func (c *child) stop(mode StopMode) error {
 		<-c.daemonStopped
 	}
 	c.radio.SetConnected(false)
-	c.meter.setMeasured(false)
+	c.meter.setState(false, true)
 	var diskErr error
 	if mode == StopPowerLoss {
 		diskErr = c.disk.CutPower(rand.New(rand.NewPCG(c.config.Seed, 0)))

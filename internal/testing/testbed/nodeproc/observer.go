@@ -21,10 +21,12 @@ type observer struct {
 	node        *node.Node
 	recorder    workload.Recorder
 	statusCount int
+	// statuses holds the last recorded status of each node.
+	statuses map[string]history.NodeStatusChanged
 }
 
 func observeNode(observed *node.Node, recorder workload.Recorder) {
-	o := &observer{node: observed, recorder: recorder}
+	o := &observer{node: observed, recorder: recorder, statuses: map[string]history.NodeStatusChanged{}}
 	observed.Control.Watch(o.recordChange)
 	o.recordStatus()
 }
@@ -45,8 +47,16 @@ func (o *observer) recordChange(change controlstate.Change) {
 		o.recorder.Record(&history.VotersChanged{ConfigEpoch: state.ConfigEpoch(), Disks: disks})
 	}
 	for _, name := range change.Nodes {
-		if record, found := state.Node(name); !found || record.Status != controlstate.NodeUp {
+		record, found := state.Node(name)
+		if !found || record.Status != controlstate.NodeUp {
 			o.recorder.Record(&history.LeaveCommitted{Node: name})
+		}
+		status := history.NodeStatusChanged{
+			Node: name, IsDraining: found && record.Status == controlstate.NodeDraining, IsDegraded: found && record.Status == controlstate.NodeDegraded,
+		}
+		if o.statuses[name] != status {
+			o.statuses[name] = status
+			o.recorder.Record(&status)
 		}
 	}
 }

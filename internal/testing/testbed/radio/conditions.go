@@ -88,6 +88,8 @@ func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
 // linkQueue is one direction of a radio: a tail-drop queue in front of a link of fixed bandwidth.
 type linkQueue struct {
 	busyUntil time.Duration
+	// busyTime is the sum of the transmission times.
+	busyTime time.Duration
 }
 
 // predictFinish returns when the last bit of a packet that enters the queue at arrival leaves the link.
@@ -103,6 +105,7 @@ func (q *linkQueue) enqueue(arrival time.Duration, size int, bitsPerSecond int64
 	if q.busyUntil-arrival > MaxQueueDelay {
 		return 0, false
 	}
-	q.busyUntil = q.predictFinish(arrival, size, bitsPerSecond)
-	return q.busyUntil, true
+	finish = q.predictFinish(arrival, size, bitsPerSecond)
+	q.busyUntil, q.busyTime = finish, q.busyTime+finish-max(arrival, q.busyUntil)
+	return finish, true
 }

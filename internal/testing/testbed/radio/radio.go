@@ -32,6 +32,8 @@ type Stats struct {
 	OverflowPackets uint64
 	// FadeCount is the number of fades that have started.
 	FadeCount uint64
+	// UplinkTime and DownlinkTime are the times for which each direction was in use.
+	UplinkTime, DownlinkTime time.Duration
 }
 
 // Radio is the link of one node or client. All its sockets share its bandwidth and its faults.
@@ -107,6 +109,7 @@ func (r *Radio) Stats() Stats {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.stats.FadeCount = r.fades.countStarted(r.now())
+	r.stats.UplinkTime, r.stats.DownlinkTime = r.uplink.busyTime, r.inbound.downlink.busyTime
 	return r.stats
 }
 

@@ -16,33 +16,46 @@ const MaxHostCPU = 0.85
 type Report struct {
 	Scenario string `json:"scenario"`
 	Seed     uint64 `json:"seed"`
+	// LoadFactor has multiplied the input rates of the scenario.
+	LoadFactor float64 `json:"load_factor"`
+	// Error says why the run could not be completed. The other fields then cover the part that ran.
+	Error string `json:"error,omitempty"`
 	// Notes say where the run departs from the scenario file, and what else limits its figures.
 	Notes      []string            `json:"notes"`
 	Violations []checker.Violation `json:"violations"`
 	// BeyondPromises lists the losses that no promise covers, each with the error that reported it.
 	BeyondPromises []checker.Excess `json:"beyond_promises"`
 
-	Failover           Distribution `json:"failover_ms"`
-	UnavailableTasks   int          `json:"unavailable_tasks"`
-	UnrecoveredTasks   int          `json:"unrecovered_tasks"`
-	NodeLosses         int          `json:"node_losses"`
-	Latency            Distribution `json:"latency_ms"`
-	CatchUp            Distribution `json:"catch_up_ms"`
-	Repair             Distribution `json:"repair_ms"`
-	FalseFailovers     int          `json:"false_failovers"`
-	FalseFailoverRatio float64      `json:"false_failover_ratio"`
-	Fades              int64        `json:"fades"`
-	RadioAmplification float64      `json:"radio_amplification"`
-	Radio              Radio        `json:"radio_bytes"`
-	Messages           Messages     `json:"messages"`
-	WarmupMessages     Messages     `json:"warmup_messages"`
-	ProbeMessages      int64        `json:"probe_messages"`
-	PeakRSSBytes       int64        `json:"peak_rss_bytes"`
-	PeakDiskBytes      int64        `json:"peak_disk_bytes"`
-	CPUSeconds         float64      `json:"cpu_seconds"`
-	MeasuredSeconds    float64      `json:"measured_seconds"`
-	Control            Control      `json:"control"`
-	Faults             []Fault      `json:"faults"`
+	Failover        Distribution `json:"failover_ms"`
+	OverdueMessages int          `json:"overdue_messages"`
+	// DeliveryMS is the time from the end of the load to the last arrival, or nil if delivery did not complete.
+	DeliveryMS *float64 `json:"delivery_ms"`
+	// FinalLatency covers the results of the messages that were scheduled in the last 30 s of the load.
+	FinalLatency       Distribution        `json:"final_latency_ms"`
+	IsSustained        bool                `json:"sustained"`
+	Pipelines          map[string]Pipeline `json:"pipelines"`
+	Moves              Moves               `json:"moves"`
+	DiskWrites         DiskWrites          `json:"disk_writes"`
+	UnavailableTasks   int                 `json:"unavailable_tasks"`
+	UnrecoveredTasks   int                 `json:"unrecovered_tasks"`
+	NodeLosses         int                 `json:"node_losses"`
+	Latency            Distribution        `json:"latency_ms"`
+	CatchUp            Distribution        `json:"catch_up_ms"`
+	Repair             Distribution        `json:"repair_ms"`
+	FalseFailovers     int                 `json:"false_failovers"`
+	FalseFailoverRatio float64             `json:"false_failover_ratio"`
+	Fades              int64               `json:"fades"`
+	RadioAmplification float64             `json:"radio_amplification"`
+	Radio              Radio               `json:"radio_bytes"`
+	Messages           Messages            `json:"messages"`
+	WarmupMessages     Messages            `json:"warmup_messages"`
+	ProbeMessages      int64               `json:"probe_messages"`
+	PeakRSSBytes       int64               `json:"peak_rss_bytes"`
+	PeakDiskBytes      int64               `json:"peak_disk_bytes"`
+	CPUSeconds         float64             `json:"cpu_seconds"`
+	MeasuredSeconds    float64             `json:"measured_seconds"`
+	Control            Control             `json:"control"`
+	Faults             []Fault             `json:"faults"`
 	// Spool is nil unless a pipeline has a producer_class.
 	Spool *Spool `json:"spool,omitempty"`
 
@@ -60,9 +73,30 @@ type Report struct {
 type Distribution struct {
 	Count int64   `json:"count"`
 	P50   float64 `json:"p50"`
+	P90   float64 `json:"p90"`
 	P99   float64 `json:"p99"`
 	P999  float64 `json:"p999"`
 	Max   float64 `json:"max"`
+}
+
+// Pipeline holds the figures of all copies of one entry of the scenario's pipelines.
+type Pipeline struct {
+	Latency  Distribution `json:"latency_ms"`
+	Failover Distribution `json:"failover_ms"`
+}
+
+// Moves counts the changes of a task's owner by their cause.
+type Moves struct {
+	Failure     int `json:"failure"`
+	Degradation int `json:"degradation"`
+	Rebalancing int `json:"rebalancing"`
+	Drain       int `json:"drain"`
+}
+
+// DiskWrites is the sum over all nodes.
+type DiskWrites struct {
+	Bytes  int64 `json:"bytes"`
+	Fsyncs int64 `json:"fsyncs"`
 }
 
 // Messages counts published messages and their results.
@@ -155,11 +189,14 @@ type LoggedFault struct {
 
 // Machine describes one host. CPU use is a fraction of all its cores, by all its programs, in the measured period.
 type Machine struct {
-	CoreCount    int     `json:"cores"`
-	NodeCount    int     `json:"nodes"`
-	Storage      string  `json:"storage"`
-	MeanCPU      float64 `json:"host_cpu_mean"`
-	PeakCPU      float64 `json:"host_cpu_peak"`
+	CoreCount int     `json:"cores"`
+	NodeCount int     `json:"nodes"`
+	Storage   string  `json:"storage"`
+	MeanCPU   float64 `json:"host_cpu_mean"`
+	PeakCPU   float64 `json:"host_cpu_peak"`
+	// Steal is the part of MeanCPU in which the hypervisor ran other guests, and PeakSteal that of the worst second.
+	Steal        float64 `json:"steal"`
+	PeakSteal    float64 `json:"steal_peak"`
 	ClockErrorMS float64 `json:"clock_error_ms"`
 }
 

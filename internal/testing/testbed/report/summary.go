@@ -4,19 +4,24 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
 	"github.com/dustin/go-humanize"
 )
 
-const maxSummaryViolations = 8
+const (
+	maxSummaryViolations = 8
+	maxSummaryPurposes   = 7
+)
 
 func (d Distribution) String() string {
 	if d.Count == 0 {
 		return "no samples"
 	}
-	return fmt.Sprintf("p50 %.0f  p99 %.0f  p999 %.0f  max %.0f  count %d", d.P50, d.P99, d.P999, d.Max, d.Count)
+	return fmt.Sprintf("p50 %.0f  p90 %.0f  p99 %.0f  p999 %.0f  max %.0f  count %d", d.P50, d.P90, d.P99, d.P999, d.Max, d.Count)
 }
 
 // FormatGoodputRatio returns GoodputRatio with two decimals, or "-" if it is nil.
@@ -50,14 +55,23 @@ func (r *Report) listFigures() []figure {
 		{"node_losses", fmt.Sprintf("%d  (unavailable_tasks %d, unrecovered_tasks %d, %.0f ms without a quorum)",
 			r.NodeLosses, r.UnavailableTasks, r.UnrecoveredTasks, r.Control.WithoutQuorumMS)},
 		{"false_failovers", fmt.Sprintf("%d  (%d fades)", r.FalseFailovers, r.Fades)},
-		{"radio_amplification", fmt.Sprintf("%.2f", r.RadioAmplification)},
+		{"moves", fmt.Sprintf("failure %d, degradation %d, rebalancing %d, drain %d", r.Moves.Failure, r.Moves.Degradation, r.Moves.Rebalancing, r.Moves.Drain)},
+		{"radio_amplification", fmt.Sprintf("%.2f  (%s)", r.RadioAmplification, r.Radio.formatLargestPurposes())},
 		{"packets", fmt.Sprintf("%d  (%d below 300 bytes)", r.Radio.Packets.Total, r.Radio.Packets.Small)},
 		{"messages", fmt.Sprintf("scheduled %d, acknowledged %d, results %d",
 			r.Messages.Scheduled, r.Messages.Acknowledged, r.Messages.Results)},
+		{"delivery", r.formatDelivery()},
+		{"disk_writes", fmt.Sprintf("%s in %d fsyncs", humanize.IBytes(uint64(r.DiskWrites.Bytes)), r.DiskWrites.Fsyncs)},
 		{"largest node", fmt.Sprintf("RSS %s, disk %s",
 			humanize.IBytes(uint64(r.PeakRSSBytes)), humanize.IBytes(uint64(r.PeakDiskBytes)))},
 		{"cpu_seconds", fmt.Sprintf("%.1f in %.1f s  (busiest host: %.0f%% of %d cores)",
 			r.CPUSeconds, r.MeasuredSeconds, 100*busiest.MeanCPU, busiest.CoreCount)},
+	}
+	if len(r.Pipelines) > 1 {
+		for _, name := range slices.Sorted(maps.Keys(r.Pipelines)) {
+			figures = append(figures,
+				figure{name + " latency_ms", r.Pipelines[name].Latency.String()}, figure{name + " failover_ms", r.Pipelines[name].Failover.String()})
+		}
 	}
 	if r.Spool != nil {
 		figures = append(figures,
@@ -68,8 +82,28 @@ func (r *Report) listFigures() []figure {
 	return figures
 }
 
+func (r *Radio) formatLargestPurposes() string {
+	purposes := slices.SortedFunc(maps.Keys(r.ByPurpose), func(a, b string) int { return cmp.Compare(r.ByPurpose[b], r.ByPurpose[a]) })
+	var shares []string
+	for _, purpose := range purposes[:min(len(purposes), maxSummaryPurposes)] {
+		shares = append(shares, fmt.Sprintf("%s %d%%", purpose, 100*r.ByPurpose[purpose]/max(r.Sent, 1)))
+	}
+	return strings.Join(shares, ", ")
+}
+
+func (r *Report) formatDelivery() string {
+	completion := "not complete"
+	if r.DeliveryMS != nil {
+		completion = fmt.Sprintf("complete %.0f ms after the load", *r.DeliveryMS)
+	}
+	return fmt.Sprintf("%s, overdue_messages %d, final latency p99 %.0f ms, sustained %t", completion, r.OverdueMessages, r.FinalLatency.P99, r.IsSustained)
+}
+
 // FormatVerdict returns the last line of the summary.
 func (r *Report) FormatVerdict() string {
+	if r.Error != "" {
+		return fmt.Sprintf("ERROR: %s, seed %d: the run was not completed: %s", r.Scenario, r.Seed, r.Error)
+	}
 	if len(r.Violations) > 0 {
 		return fmt.Sprintf("FAIL: %s, seed %d: %d violations invalidate the figures", r.Scenario, r.Seed, len(r.Violations))
 	}

@@ -46,6 +46,13 @@ func (s *Scenario) CountNodes() (count int) {
 	return count
 }
 
+// ScaleLoad multiplies the input rate of each pipeline by factor.
+func (s *Scenario) ScaleLoad(factor float64) {
+	for index := range s.Pipelines {
+		s.Pipelines[index].InputRate *= factor
+	}
+}
+
 var invalidNameCharacters = regexp.MustCompile(`[^a-z0-9]+`)
 
 // FormatNamePrefix returns Class in a form that is valid at the start of a node name.

@@ -23,6 +23,8 @@ type Setup struct {
 	// ScenarioSource is the text of the scenario file, and Seed replaces the seed in it.
 	ScenarioSource []byte
 	Seed           uint64
+	// LoadFactor multiplies the input rates in it.
+	LoadFactor float64
 	// NodeCount is the number of nodes that run on this machine at the start.
 	NodeCount int
 	Storage   Storage

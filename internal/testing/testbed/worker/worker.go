@@ -88,6 +88,7 @@ func (s *Service) Setup(setup Setup, machine *Machine) error {
 	if err != nil {
 		return err
 	}
+	parsed.ScaleLoad(setup.LoadFactor)
 	storage := resolveStorage(setup.Storage, setup.NodeCount)
 	if s.directories, err = createDirectories(s.config.ParentDirectory, storage); err != nil {
 		return err
