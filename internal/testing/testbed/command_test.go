@@ -74,8 +74,7 @@ func TestSmokeScenario(t *testing.T) {
 	require.Greater(t, result.Radio.Packets.Total, result.Radio.Packets.Small)
 }
 
-func TestAllFaultsOnTwoWorkers(t *testing.T) {
-	skipIfShort(t)
+func runOnTwoWorkers(t *testing.T, scenarioPath string) report.Report {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	address := listener.Addr().String()
@@ -85,9 +84,15 @@ func TestAllFaultsOnTwoWorkers(t *testing.T) {
 		go func() { exitCodes <- Main([]string{"worker", "--coordinator", address}, io.Discard, os.Stderr) }()
 	}
 
-	result := runScenario(t, "testdata/all_faults.yaml", "--workers", "2", "--listen", address)
+	result := runScenario(t, scenarioPath, "--workers", "2", "--listen", address)
 	require.Equal(t, []int{0, 0}, []int{<-exitCodes, <-exitCodes})
 	require.Len(t, result.Machines, 2)
+	return result
+}
+
+func TestAllFaultsOnTwoWorkers(t *testing.T) {
+	skipIfShort(t)
+	result := runOnTwoWorkers(t, "testdata/all_faults.yaml")
 	require.Len(t, result.Faults, 15)
 	require.Greater(t, len(result.FaultLog), len(result.Faults), "churn")
 	require.GreaterOrEqual(t, result.Checked.AlteredDisks, int64(3))

@@ -30,7 +30,8 @@ func newAdmin(s *session, authority *pki.Authority) (*admin, error) {
 	token, err := authority.IssueToken(pki.RoleAdmin)
 	link := overrideRadio(radio.Conditions{}, s.scenario.Network)
 	link.Fades = radio.Fades{} // Fades belong to nodes.
-	return &admin{session: s, authority: authority, access: worker.Access{Authority: string(authority.Trust().Encode()), Token: token, Radio: link}}, err
+	access := worker.Access{Authority: string(authority.Trust().Encode()), Token: token, Radio: link}
+	return &admin{session: s, authority: authority, dialer: worker.Dialer{Mesh: s.mesh}, access: access}, err
 }
 
 // buildAccess returns the access through nodes.

@@ -20,6 +20,7 @@ import (
 	"furrow.example/furrow/internal/platform/eventloop"
 	"furrow.example/furrow/internal/testing/testbed/history"
 	"furrow.example/furrow/internal/testing/testbed/measure"
+	"furrow.example/furrow/internal/testing/testbed/radio"
 	"furrow.example/furrow/internal/testing/testbed/report"
 	"furrow.example/furrow/internal/testing/testbed/scenario"
 	"furrow.example/furrow/internal/testing/testbed/worker"
@@ -67,6 +68,9 @@ type session struct {
 	// tasks is updated as records arrive, ahead of the ordered history, so that faults act on recent placements.
 	tasks *measure.TaskTable
 	notes []string
+	// mesh is nil in a flat network. It is the coordinator's own copy, so the operator's few requests have the delays
+	// and faults of their routes, but do not wait in the queues of the others.
+	mesh *radio.Mesh
 }
 
 // Run runs the scenario whose file has the content source. An error means that the run could not be completed; the
@@ -79,6 +83,9 @@ func Run(ctx context.Context, source []byte, options Options) (*report.Report, e
 	s := &session{options: options, scenario: parsed, loop: eventloop.New(time.Now), origin: time.Now().Round(0), notes: []string{}}
 	s.applyOverrides()
 	s.plan = workload.NewPlan(parsed.Pipelines, parsed.Seed)
+	if config := parsed.BuildMeshConfig(); config != nil {
+		s.mesh = radio.NewMesh(*config)
+	}
 	s.tasks = measure.NewTaskTable(s.plan)
 	s.ctx, s.abort = context.WithCancelCause(ctx)
 	defer s.abort(nil)

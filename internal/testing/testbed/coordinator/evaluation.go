@@ -6,7 +6,6 @@ import (
 	"furrow.example/furrow/checker"
 	"furrow.example/furrow/internal/testing/testbed/history"
 	"furrow.example/furrow/internal/testing/testbed/measure"
-	"furrow.example/furrow/internal/testing/testbed/radio"
 	"furrow.example/furrow/internal/testing/testbed/report"
 )
 
@@ -36,7 +35,7 @@ type evaluation struct {
 }
 
 func newEvaluation(s *session, clients *clientControl) *evaluation {
-	roundTripTime := overrideRadio(radio.Conditions{}, s.scenario.Network).RoundTripTime
+	roundTripTime := s.scenario.ComputeTypicalRTT()
 	publishProbe := func(id checker.EndpointID) { clients.publishProbes([]checker.EndpointID{id}, s.now()) }
 	e := &evaluation{
 		session: s, clients: clients, deliveryEnd: never, checkEnd: never,

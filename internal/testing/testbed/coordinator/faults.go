@@ -81,6 +81,11 @@ func changeRollbackCounts(nodes []*node, increment int) {
 
 func (i *injector) startScheduledFault(index int, definition scenario.Fault) {
 	started := &fault{Fault: definition, logged: &measure.Fault{Index: index}}
+	if definition.Action == scenario.CutBackhaul {
+		i.startFault(started)
+		i.printProgress("faults[%d]: %s between the cells %v", index, definition.Action, definition.Zones)
+		return
+	}
 	if random := i.newRandom("fault", index); definition.Action.TargetsPipelines() {
 		started.logged.Pipelines = i.selectPipelines(definition.Select, random)
 	} else {
@@ -109,6 +114,12 @@ func (i *injector) startFault(started *fault) {
 	}
 	if started.Action.TargetsPipelines() {
 		i.clients.faults = append(i.clients.faults, started)
+	}
+	switch started.Action {
+	case scenario.CutBackhaul:
+		i.reconcileLinks()
+	case scenario.Roam:
+		i.moveToAdjacentCells(started)
 	}
 	i.clients.reconcileClients(at, started.logged.Pipelines)
 	i.reconcileNodes(at, started)
@@ -171,6 +182,9 @@ func (i *injector) endFault(ended *fault) {
 		case scenario.Never, scenario.NewNode:
 			n.isRetired = true
 		}
+	}
+	if ended.Action == scenario.CutBackhaul {
+		i.reconcileLinks()
 	}
 	i.clients.reconcileClients(at, ended.logged.Pipelines)
 	i.reconcileNodes(at, ended)

@@ -8,6 +8,7 @@ import (
 
 	"furrow.example/furrow/checker"
 	"furrow.example/furrow/internal/network/pki"
+	"furrow.example/furrow/internal/platform/sim/mesh"
 	"furrow.example/furrow/internal/testing/testbed/history"
 	"furrow.example/furrow/internal/testing/testbed/measure"
 	"furrow.example/furrow/internal/testing/testbed/nodeproc"
@@ -29,6 +30,8 @@ type fleet struct {
 	isMeasured bool
 	// baseline is the last third of warmup.
 	baseline measure.Period
+	// downLinks lose every packet, and routes leave out avoidedLinks.
+	downLinks, avoidedLinks []mesh.Link
 	quorumState
 }
 
@@ -43,7 +46,7 @@ func newFleet(s *session, authority *pki.Authority, clients *clientControl) *fle
 func (f *fleet) addNode(class *scenario.NodeClass, zone int, host *machine, isProfiled bool, added func(*node)) {
 	name := fmt.Sprintf("%s-%d", class.FormatNamePrefix(), f.nameCounts[class.FormatNamePrefix()])
 	f.nameCounts[class.FormatNamePrefix()]++
-	n := &node{name: name, zone: zone, class: class, machine: host, random: f.newRandom("node", name), lacksQuorumSince: never}
+	n := &node{name: name, zone: zone, cell: zone, class: class, machine: host, random: f.newRandom("node", name), lacksQuorumSince: never}
 	definition := worker.NodeDefinition{
 		Zone: fmt.Sprintf("zone-%d", zone), Class: class.Class, DiskLimit: int64(class.DiskLimit), IsProfiled: isProfiled,
 	}
@@ -58,7 +61,10 @@ func (f *fleet) addNode(class *scenario.NodeClass, zone int, host *machine, isPr
 			f.abort(err)
 			return
 		}
-		f.loop.Post(func() { added(n) })
+		f.loop.Post(func() {
+			f.locateNodes(n)
+			f.afterNodeCalls(nil, func() { added(n) })
+		})
 	}()
 }
 
@@ -171,10 +177,14 @@ func (f *fleet) recordLosses(at time.Duration, cause *fault, nodes []*node) {
 	}
 }
 
+// afterNodeCalls runs done on the event loop when the changes of nodes and of the mesh are in effect.
 func (f *fleet) afterNodeCalls(nodes []*node, done func()) {
 	var queues []callQueue
 	for _, n := range nodes {
 		queues = append(queues, n.calls)
+	}
+	for _, m := range f.machines {
+		queues = append(queues, m.meshCalls)
 	}
 	f.afterCalls(queues, done)
 }

@@ -33,8 +33,8 @@ type machine struct {
 	// origin is the start of the run on the machine's clock. After setup, only collectRecords uses it.
 	origin        time.Time
 	maxClockError atomic.Int64
-	// clientCalls holds the calls that change the machine's clients.
-	clientCalls callQueue
+	// clientCalls and meshCalls hold the calls that change the machine's clients and its mesh.
+	clientCalls, meshCalls callQueue
 }
 
 func (m *machine) call(ctx context.Context, method string, argument, reply any) error {

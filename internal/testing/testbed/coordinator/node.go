@@ -31,6 +31,8 @@ type node struct {
 
 	// faults holds the active faults in the order of their start. Any of them may overlap.
 	faults []*fault
+	// cell is where the node is in a mesh, and component the lowest cell that the backhaul connects to it.
+	cell, component int
 	// rollbackCount is the number of pending faults from which the node may return with a stale disk.
 	rollbackCount int
 	// nextDisk, unless empty, asks for a restart with the disk in that state.
@@ -91,6 +93,9 @@ func (n *node) isUnaffected() bool { return n.isRunning && !n.isLost && len(n.fa
 
 // getSide returns a value that two nodes share if no partition separates them.
 func (n *node) getSide() (side string) {
+	if n.component != 0 {
+		side = "cell " + strconv.Itoa(n.component) + " "
+	}
 	for _, active := range n.faults {
 		if active.Action.IsPartition() {
 			side += strconv.Itoa(active.logged.Index) + " "
@@ -102,10 +107,11 @@ func (n *node) getSide() (side string) {
 // computeConditions combines the scenario's defaults with the node's active faults.
 func (f *fleet) computeConditions(n *node) nodeproc.Conditions {
 	conditions := nodeproc.Conditions{IsMeasured: f.isMeasured, Radio: overrideRadio(radio.Conditions{}, f.scenario.Network)}
+	conditions.Radio.Cell = n.cell
 	conditions.Disk.SyncDelay, conditions.Disk.KeepsRollback = n.class.FsyncDelay, n.rollbackCount > 0
 	for _, active := range n.faults {
 		switch active.Action {
-		case scenario.Disconnect:
+		case scenario.Disconnect, scenario.Roam:
 			conditions.IsDisconnected = true
 		case scenario.Pause:
 			conditions.IsPaused = true

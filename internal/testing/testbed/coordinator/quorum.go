@@ -68,7 +68,7 @@ func (f *fleet) recordUnaffectedPipelines(at time.Duration) {
 		}
 	}
 	f.unaffectedPipelines = slices.DeleteFunc(f.unaffectedPipelines, func(pipeline int) bool {
-		return f.clients.hasFault(pipeline) || f.hasAffectedProducer(pipeline) ||
+		return !f.isBackhaulIntact() || f.clients.hasFault(pipeline) || f.hasAffectedProducer(pipeline) ||
 			slices.ContainsFunc(f.plan.Topology.ListPipelineTasks(pipeline), f.hasAffectedHolder)
 	})
 	f.recordEvent(at, "", &checker.Unaffected{Pipelines: slices.Clone(f.unaffectedPipelines)})

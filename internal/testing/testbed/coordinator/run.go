@@ -61,6 +61,9 @@ func (s *session) runScenario(result *report.Report) error {
 	for _, m := range s.machines {
 		background.Go(func() { s.abort(s.collectRecords(m, r.observeBatch)) })
 	}
+	if s.mesh != nil {
+		background.Go(func() { s.abort(s.shareMesh()) })
+	}
 	err = r.runSteps()
 	s.abort(err)
 	background.Wait()

@@ -15,8 +15,9 @@ func (f *fleet) selectNodes(selector scenario.Selector, random *rand.Rand) []*no
 	matches := func(*node) bool { return true }
 	switch {
 	case selector.Zones > 0:
-		zones := drawSubset(random, f.listZonesWithoutFault(), selector.Zones)
-		matches = func(n *node) bool { return slices.Contains(zones, n.zone) }
+		matches = f.drawGroups(random, selector.Zones, func(n *node) int { return n.zone })
+	case selector.Cells > 0:
+		matches = f.drawGroups(random, selector.Cells, func(n *node) int { return n.cell })
 	case selector.Voters == scenario.VotersMajority:
 		return drawSubset(random, f.listNodes(f.isVoter), len(f.voters.Disks)/2+1)
 	case selector.Voters == scenario.VotersAll:
@@ -38,18 +39,21 @@ func (f *fleet) selectNodes(selector scenario.Selector, random *rand.Rand) []*no
 	return drawSubset(random, f.listNodes(func(n *node) bool { return len(n.faults) == 0 && matches(n) }), selector.Random)
 }
 
-// listZonesWithoutFault ignores leaves, because in a large fleet nearly every zone has one at any time.
-func (f *fleet) listZonesWithoutFault() []int {
-	var zones []int
-	for zone := range min(f.scenario.Zones, f.scenario.CountNodes()) {
-		faulted := f.listNodes(func(n *node) bool {
-			return n.zone == zone && slices.ContainsFunc(n.faults, func(active *fault) bool { return active.logged.Index != measure.LeaveIndex })
-		})
-		if len(faulted) == 0 {
-			zones = append(zones, zone)
+// drawGroups draws count zones or cells that have nodes, but no scheduled fault. It ignores leaves, because in a large
+// fleet nearly every group has one at any time.
+func (f *fleet) drawGroups(random *rand.Rand, count int, getGroup func(*node) int) (isInDrawnGroup func(*node) bool) {
+	hasScheduledFault := func(n *node) bool {
+		return slices.ContainsFunc(n.faults, func(active *fault) bool { return active.logged.Index != measure.LeaveIndex })
+	}
+	var groups []int
+	for group := range f.scenario.Zones {
+		members := f.listNodes(func(n *node) bool { return getGroup(n) == group })
+		if len(members) > 0 && !slices.ContainsFunc(members, hasScheduledFault) {
+			groups = append(groups, group)
 		}
 	}
-	return zones
+	groups = drawSubset(random, groups, count)
+	return func(n *node) bool { return slices.Contains(groups, getGroup(n)) }
 }
 
 // selectPipelines evaluates a selector for an action on clients. "all" and "random" count pipelines. Every other

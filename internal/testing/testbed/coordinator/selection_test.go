@@ -11,8 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/checker"
+	"furrow.example/furrow/internal/platform/sim/mesh"
 	"furrow.example/furrow/internal/testing/testbed/history"
 	"furrow.example/furrow/internal/testing/testbed/measure"
+	"furrow.example/furrow/internal/testing/testbed/radio"
 	"furrow.example/furrow/internal/testing/testbed/scenario"
 	"furrow.example/furrow/internal/testing/testbed/workload"
 )
@@ -95,4 +97,28 @@ func TestSelectorsOfClientActionsChoosePipelines(t *testing.T) {
 	require.ElementsMatch(t, []int{0, 1}, f.selectPipelines(scenario.Selector{All: true}, f.newRandom()))
 	require.Len(t, f.selectPipelines(scenario.Selector{Random: 1}, f.newRandom()), 1)
 	require.Equal(t, []int{1}, f.selectPipelines(scenario.Selector{HoldersOfBusiestTask: 1}, f.newRandom()))
+}
+
+func TestCellsSelectNodesWhereTheyHaveRoamed(t *testing.T) {
+	t.Parallel()
+	f, _ := newTestFleet(t, "select: {random: 1}, action: pause")
+	f.mesh = radio.NewMesh(mesh.Config{CellCount: 3, ColumnCount: 3})
+	for _, n := range f.nodes {
+		n.cell = n.zone
+	}
+	f.moveToAdjacentCells(&fault{logged: &measure.Fault{}, nodes: []*node{f.byName["a"]}})
+	require.Equal(t, 1, f.computeConditions(f.byName["a"]).Radio.Cell)
+	listGroups := func(selector scenario.Selector) []string {
+		groups := map[string]bool{}
+		for draw := range 30 {
+			names := ""
+			for _, n := range f.selectNodes(selector, f.newRandom(draw)) {
+				names += n.name
+			}
+			groups[names] = true
+		}
+		return slices.Sorted(maps.Keys(groups))
+	}
+	require.Equal(t, []string{"abe", "cf", "d"}, listGroups(scenario.Selector{Cells: 1}))
+	require.Equal(t, []string{"ad", "be", "cf"}, listGroups(scenario.Selector{Zones: 1}))
 }

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"errors"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -9,6 +8,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"furrow.example/furrow/internal/testing/testbed/sharedmemory"
 )
 
 // ringDataBytes is small because the ring counts toward the node's RSS. It holds about 2,000 steps.
@@ -41,23 +42,14 @@ type ringMemory struct {
 
 // CreateRingFile returns an anonymous file, which both processes pass to MapRing.
 func CreateRingFile() (*os.File, error) {
-	file, err := os.CreateTemp("/dev/shm", "furrow-ring-")
-	if err != nil {
-		if file, err = os.CreateTemp("", "furrow-ring-"); err != nil {
-			return nil, err
-		}
-	}
-	if err := errors.Join(os.Remove(file.Name()), file.Truncate(int64(unsafe.Sizeof(ringMemory{})))); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
+	return sharedmemory.CreateFile(int(unsafe.Sizeof(ringMemory{})))
 }
 
 // MapRing maps a file from CreateRingFile. The file may be closed afterwards.
 func MapRing(file *os.File) (*Ring, error) {
-	mapping, err := unix.Mmap(int(file.Fd()), 0, int(unsafe.Sizeof(ringMemory{})), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	mapping, err := sharedmemory.Map(file, int(unsafe.Sizeof(ringMemory{})))
 	if err != nil {
-		return nil, os.NewSyscallError("mmap", err)
+		return nil, err
 	}
 	return &Ring{mapping: mapping, shared: (*ringMemory)(unsafe.Pointer(&mapping[0]))}, nil
 }

@@ -82,7 +82,7 @@ func NewMeter(plan *workload.Plan, roundTripTime time.Duration, publishProbe fun
 	// Each tracker precedes those that read its results in finish.
 	return &Meter{run: shared, trackers: []tracker{
 		failovers, catchUps, newRepairTracker(shared), newResourceTracker(shared), moves, newControlTracker(shared),
-		newMessageTracker(shared), &spoolTracker{run: shared},
+		newMessageTracker(shared), &spoolTracker{run: shared}, &meshTracker{run: shared},
 		newTimelineTracker(shared), newFaultTracker(shared), newDestructionTracker(shared, onDestroyed),
 	}}
 }

@@ -15,6 +15,7 @@ type timelineTracker struct {
 	// current and latencies describe the second that ends at currentEnd.
 	current    report.Second
 	latencies  Histogram
+	meshUsed   MeshUsed
 	currentEnd time.Duration
 }
 
@@ -27,6 +28,10 @@ func (t *timelineTracker) observe(record checker.Record) {
 	}
 	for t.now >= t.currentEnd {
 		t.current.At, t.current.Latency = t.convertInstant(t.currentEnd), t.latencies.Summarize()
+		if t.meshUsed.Elapsed > 0 {
+			summary := t.meshUsed.Summarize()
+			t.current.BusiestCell, t.current.BusiestLink, t.meshUsed = summary.Cells.HighestUtilization, summary.Links.HighestUtilization, MeshUsed{}
+		}
 		t.seconds = append(t.seconds, t.current)
 		t.current, t.latencies, t.currentEnd = report.Second{}, Histogram{}, t.currentEnd+time.Second
 	}
@@ -36,8 +41,11 @@ func (t *timelineTracker) observe(record checker.Record) {
 	case *checker.Delivered:
 		t.latencies.Add(t.now - event.Message.ScheduledAt)
 	case *history.Usage:
+		t.current.SentPackets += event.SentPackets
 		t.current.DiskBytes = max(t.current.DiskBytes, event.DiskBytes)
 		t.current.RSSBytes = max(t.current.RSSBytes, event.RSSBytes)
+	case *MeshUsed:
+		t.meshUsed.add(event)
 	case *history.HostUsage:
 		t.current.HostCPU = max(t.current.HostCPU, computeCPUShare(event))
 	}

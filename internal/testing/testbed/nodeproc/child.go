@@ -73,6 +73,13 @@ func (c *child) wrapSystem() (err error) {
 		return err
 	}
 	c.radio = radio.New(c.config.Seed, c.config.Conditions.Radio)
+	if c.config.Mesh != nil {
+		shared, err := radio.MapMesh(*c.config.Mesh, os.NewFile(meshDescriptor, "mesh"))
+		if err != nil {
+			return err
+		}
+		c.radio.JoinMesh(shared)
+	}
 	c.meter = &usageMeter{recorder: c.ring, radio: c.radio, disk: c.disk, diskLimit: c.config.DiskLimit, startTime: time.Now()}
 	c.profiler.PathPrefix = c.config.ProfilePathPrefix
 	go c.meter.recordPeriodically()

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"time"
 
+	"furrow.example/furrow/internal/platform/sim/mesh"
 	"furrow.example/furrow/internal/testing/testbed/faultfs"
 	"furrow.example/furrow/internal/testing/testbed/radio"
 )
@@ -17,6 +18,7 @@ const Subcommand = "node"
 const (
 	confirmationDescriptor = 3
 	ringDescriptor         = 4
+	meshDescriptor         = 5
 )
 
 // Config describes one run of a node.
@@ -26,6 +28,8 @@ type Config struct {
 	JoinAddresses                                     []string
 	Zone, Class                                       string
 	DiskLimit                                         int64
+	// Mesh is nil in a flat network.
+	Mesh *mesh.Config
 	// Seed determines the fades, the packet losses and the effect of a power loss.
 	Seed       uint64
 	Conditions Conditions

@@ -24,6 +24,8 @@ type Options struct {
 	Executable string
 	// LogPath is the file to which the node's log is appended.
 	LogPath string
+	// MeshFile holds the state of Config.Mesh.
+	MeshFile *os.File
 	// IsSingleThreaded sets GOMAXPROCS=1.
 	IsSingleThreaded bool
 	// HasLowPriority lets the parent run first, on Linux. The parent stands in for hundreds of client devices, and
@@ -67,7 +69,7 @@ func Start(config Config, options Options, records *history.Buffer) (*Process, e
 	defer childConfirmations.Close()
 
 	child := exec.Command(options.Executable, Subcommand)
-	child.Stdout, child.Stderr, child.ExtraFiles = log, log, []*os.File{childConfirmations, ringFile}
+	child.Stdout, child.Stderr, child.ExtraFiles = log, log, []*os.File{childConfirmations, ringFile, options.MeshFile}
 	if options.IsSingleThreaded {
 		child.Env = append(os.Environ(), "GOMAXPROCS=1")
 	}

@@ -25,6 +25,8 @@ type Conditions struct {
 	// BitsPerSecond is the radio's bandwidth in each direction. Zero means unlimited.
 	BitsPerSecond int64
 	Fades         Fades
+	// Cell locates a radio that has joined a Mesh. The route then counts as a third end of each path.
+	Cell int
 	// IsLocal makes the radio a program on the machine of its peers. Their links neither count nor affect its packets.
 	IsLocal bool
 }

@@ -46,11 +46,14 @@ func (r *Radio) propagateDatagram(destination *port, datagram udpbatch.Packet, r
 			continue
 		}
 		delete(r.isLocalPeer, datagram.Source) // Another client may have the port now.
+		if r.mesh != nil {
+			r.mesh.peerCells[datagram.Source] = sender.cell
+		}
 		if r.random.Float64() < max(sender.loss, r.conditions.Loss) {
 			r.stats.DroppedPackets++
 			continue
 		}
-		delay := sender.uplinkDelay + max(sender.roundTripTime, r.conditions.RoundTripTime)/2 +
+		delay := sender.queueDelay + max(sender.roundTripTime, r.conditions.RoundTripTime)/2 +
 			drawDuration(r.random, max(sender.jitter, r.conditions.Jitter))
 		p := newPacket(payload, datagram.Source)
 		p.port, p.due = destination, max(receiveTime+delay, r.inbound.lastArrivals[p.source]+1)
@@ -112,7 +115,22 @@ func (r *Radio) dropPacket(p *packet) {
 	p.release()
 }
 
-func (r *Radio) timerSlack() time.Duration { return min(maxTimerSlack, r.conditions.RoundTripTime/40) }
+func (r *Radio) timerSlack() time.Duration {
+	roundTripTime := r.conditions.RoundTripTime
+	if r.mesh != nil {
+		roundTripTime = max(roundTripTime, 2*r.mesh.meanPath.Delay)
+	}
+	return min(maxTimerSlack, roundTripTime/40)
+}
+
+// computePollInterval returns how long a packet can stay in the underlying socket and still be delivered in time.
+func (r *Radio) computePollInterval() time.Duration {
+	interval := r.conditions.RoundTripTime / 2
+	if r.mesh != nil {
+		interval = max(interval, r.mesh.Cell.Delay+r.timerSlack())
+	}
+	return min(max(interval, minPollInterval), maxPollInterval)
+}
 
 // predictDelivery returns the next time at which the last packet of a train may be due.
 func (r *Radio) predictDelivery() time.Duration {
@@ -135,8 +153,7 @@ func (r *Radio) scheduleWakeup(now time.Duration) {
 	path := &r.inbound
 	wakeTime := r.predictDelivery()
 	if slices.ContainsFunc(r.ports, (*port).isPolled) {
-		// No packet that reaches a socket after this poll is due sooner than one path delay from now.
-		wakeTime = min(wakeTime, now+min(max(r.conditions.RoundTripTime/2, minPollInterval), maxPollInterval))
+		wakeTime = min(wakeTime, now+r.computePollInterval())
 	}
 	if wakeTime >= path.wakeTime {
 		return

@@ -10,7 +10,7 @@ import (
 
 const (
 	headerMagic = 0x52_44_49_4f
-	headerBytes = 23
+	headerBytes = 25
 	// maxTrainLength packets to one address share a datagram of the underlying socket, each behind its own header.
 	maxTrainLength = 6
 	datagramBytes  = maxTrainLength * (headerBytes + MTU)
@@ -19,21 +19,24 @@ const (
 // header precedes each payload on the underlying socket, and tells the receiver about the sender's end of the path.
 // It holds only durations, so the two clocks need not agree. It is not counted as traffic.
 type header struct {
-	uplinkDelay   time.Duration
+	queueDelay    time.Duration
 	roundTripTime time.Duration
 	jitter        time.Duration
 	loss          float64
 	payloadBytes  int
 	isLocal       bool
+	// cell is that of the sender, in a mesh.
+	cell int
 }
 
 func (h header) appendTo(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(buffer, headerMagic)
-	for _, duration := range [...]time.Duration{h.uplinkDelay, h.roundTripTime, h.jitter} {
+	for _, duration := range [...]time.Duration{h.queueDelay, h.roundTripTime, h.jitter} {
 		buffer = binary.BigEndian.AppendUint32(buffer, uint32(duration.Microseconds()))
 	}
 	buffer = binary.BigEndian.AppendUint32(buffer, math.Float32bits(float32(h.loss)))
 	buffer = binary.BigEndian.AppendUint16(buffer, uint16(h.payloadBytes))
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(h.cell))
 	if h.isLocal {
 		return append(buffer, 1)
 	}
@@ -45,12 +48,13 @@ func parseHeader(data []byte) (parsed header, ok bool) {
 		return header{}, false
 	}
 	parsed = header{
-		uplinkDelay:   time.Duration(binary.BigEndian.Uint32(data[4:])) * time.Microsecond,
+		queueDelay:    time.Duration(binary.BigEndian.Uint32(data[4:])) * time.Microsecond,
 		roundTripTime: time.Duration(binary.BigEndian.Uint32(data[8:])) * time.Microsecond,
 		jitter:        time.Duration(binary.BigEndian.Uint32(data[12:])) * time.Microsecond,
 		loss:          float64(math.Float32frombits(binary.BigEndian.Uint32(data[16:]))),
 		payloadBytes:  int(binary.BigEndian.Uint16(data[20:])),
-		isLocal:       data[22] == 1,
+		cell:          int(binary.BigEndian.Uint16(data[22:])),
+		isLocal:       data[24] == 1,
 	}
 	return parsed, parsed.payloadBytes <= min(MTU, len(data)-headerBytes)
 }

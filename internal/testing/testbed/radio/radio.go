@@ -54,6 +54,8 @@ type Radio struct {
 	uplink      linkQueue
 	inbound     inboundPath
 	stats       Stats
+	// mesh is nil in a flat network.
+	mesh *meshAccess
 }
 
 // New returns a connected radio. seed determines its fades, losses and jitter.
@@ -142,7 +144,8 @@ func (r *Radio) transmitPacket(payloadSize int, destination netip.AddrPort) (sen
 		r.stats.SmallPackets++
 	}
 	r.stats.SentBytes += uint64(size)
-	now := r.now()
+	wallTime := time.Now()
+	now := wallTime.Sub(r.origin)
 	finish, ok := r.uplink.enqueue(now, size, r.conditions.BitsPerSecond)
 	if !ok {
 		r.stats.OverflowPackets++
@@ -151,11 +154,17 @@ func (r *Radio) transmitPacket(payloadSize int, destination netip.AddrPort) (sen
 		r.stats.DroppedPackets++
 		return header{}, false
 	}
-	return header{
-		uplinkDelay:   finish - now,
+	sent = header{
+		cell:          r.conditions.Cell,
+		queueDelay:    finish - now,
 		roundTripTime: r.conditions.RoundTripTime,
 		jitter:        r.conditions.Jitter,
 		loss:          r.conditions.Loss,
 		payloadBytes:  payloadSize,
-	}, true
+	}
+	if r.mesh != nil && !r.mesh.transmitPacket(&sent, destination, size, time.Duration(wallTime.UnixNano())) {
+		r.stats.DroppedPackets++
+		return header{}, false
+	}
+	return sent, true
 }

@@ -59,6 +59,12 @@ func (r *Report) WritePage(w io.Writer) error {
 				series{"disk", func(s Second) float64 { return float64(s.DiskBytes) / mebibyte }},
 				series{"RSS", func(s Second) float64 { return float64(s.RSSBytes) / mebibyte }}),
 			r.buildChart("Host CPU (%)", series{"busiest machine", func(s Second) float64 { return 100 * s.HostCPU }}),
+			r.buildChart("Packets per second", series{"all nodes", func(s Second) float64 { return float64(s.SentPackets) }}),
+		}
+		if r.Mesh != nil {
+			charts = append(charts, r.buildChart("Mesh utilization (%)",
+				series{"busiest cell", func(s Second) float64 { return 100 * s.BusiestCell }},
+				series{"busiest link", func(s Second) float64 { return 100 * s.BusiestLink }}))
 		}
 	}
 	return pageTemplate.Execute(w, struct {

@@ -56,6 +56,8 @@ type Report struct {
 	MeasuredSeconds    float64             `json:"measured_seconds"`
 	Control            Control             `json:"control"`
 	Faults             []Fault             `json:"faults"`
+	// Mesh is nil in a flat network.
+	Mesh *Mesh `json:"mesh,omitempty"`
 	// Spool is nil unless a pipeline has a producer_class.
 	Spool *Spool `json:"spool,omitempty"`
 
@@ -115,6 +117,22 @@ type Spool struct {
 	// The other pipelines' results arrived either while a backlog of a spool did, or at other times.
 	OtherLatencyDuringUploads Distribution `json:"other_latency_during_uploads_ms"`
 	OtherLatency              Distribution `json:"other_latency_ms"`
+}
+
+// Mesh describes the traffic of the cells, and of each direction of the backhaul links.
+type Mesh struct {
+	Cells           MeshHops `json:"cells"`
+	Links           MeshHops `json:"links"`
+	ChannelAccesses int64    `json:"channel_accesses"`
+}
+
+// MeshHops summarizes hops of one kind. The utilization of a hop is the fraction of the period in which it was in use.
+type MeshHops struct {
+	MeanUtilization    float64 `json:"mean_utilization"`
+	HighestUtilization float64 `json:"highest_utilization"`
+	// HopBytes counts each byte once for each hop that it has passed.
+	HopBytes        int64 `json:"hop_bytes"`
+	OverflowPackets int64 `json:"overflow_packets"`
 }
 
 // Radio holds the numerator and the denominator of the radio amplification.
@@ -269,6 +287,11 @@ type Second struct {
 	DiskBytes    int64        `json:"disk_bytes"`
 	RSSBytes     int64        `json:"rss_bytes"`
 	HostCPU      float64      `json:"host_cpu"`
+	// SentPackets is the sum over the nodes.
+	SentPackets int64 `json:"sent_packets"`
+	// BusiestCell and BusiestLink are utilizations in a mesh.
+	BusiestCell float64 `json:"busiest_cell,omitempty"`
+	BusiestLink float64 `json:"busiest_link,omitempty"`
 }
 
 // WriteJSON writes the whole report.

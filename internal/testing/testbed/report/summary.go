@@ -24,6 +24,11 @@ func (d Distribution) String() string {
 	return fmt.Sprintf("p50 %.0f  p90 %.0f  p99 %.0f  p999 %.0f  max %.0f  count %d", d.P50, d.P90, d.P99, d.P999, d.Max, d.Count)
 }
 
+func (h MeshHops) String() string {
+	return fmt.Sprintf("mean %.0f%%, busiest %.0f%%, %s over all hops, %d overflows",
+		100*h.MeanUtilization, 100*h.HighestUtilization, humanize.IBytes(uint64(h.HopBytes)), h.OverflowPackets)
+}
+
 // FormatGoodputRatio returns GoodputRatio with two decimals, or "-" if it is nil.
 func (f Fault) FormatGoodputRatio() string {
 	if f.GoodputRatio == nil {
@@ -66,6 +71,10 @@ func (r *Report) listFigures() []figure {
 			humanize.IBytes(uint64(r.PeakRSSBytes)), humanize.IBytes(uint64(r.PeakDiskBytes)))},
 		{"cpu_seconds", fmt.Sprintf("%.1f in %.1f s  (busiest host: %.0f%% of %d cores)",
 			r.CPUSeconds, r.MeasuredSeconds, 100*busiest.MeanCPU, busiest.CoreCount)},
+	}
+	if r.Mesh != nil {
+		figures = append(figures,
+			figure{"mesh cells", fmt.Sprintf("%v, %d channel accesses", r.Mesh.Cells, r.Mesh.ChannelAccesses)}, figure{"mesh links", r.Mesh.Links.String()})
 	}
 	if len(r.Pipelines) > 1 {
 		for _, name := range slices.Sorted(maps.Keys(r.Pipelines)) {

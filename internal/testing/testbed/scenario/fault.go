@@ -21,9 +21,14 @@ const (
 	ClockSkew       Action = "clock_skew"
 	StallConsumer   Action = "stall_consumer"
 	LoadBurst       Action = "load_burst"
+	CutBackhaul     Action = "cut_backhaul"
+	Roam            Action = "roam"
 )
 
-// Actions lists every Action.
+// MeshActions lists the actions that need a mesh.
+var MeshActions = []Action{CutBackhaul, Roam}
+
+// Actions lists every other Action.
 var Actions = []Action{
 	Disconnect, PowerLoss, Kill, Pause, Drain, Partition, PartitionOneWay, Degrade, FillDisk, SlowDisk, ClockSkew,
 	StallConsumer, LoadBurst, LimitCPU,
@@ -31,7 +36,7 @@ var Actions = []Action{
 
 // SilencesNode reports whether the action makes a node silent without notice.
 func (a Action) SilencesNode() bool {
-	return a == Disconnect || a == PowerLoss || a == Kill || a == Pause
+	return a == Disconnect || a == PowerLoss || a == Kill || a == Pause || a == Roam
 }
 
 // IsPartition reports whether the action separates the selected nodes from the others.
@@ -61,11 +66,12 @@ type Fault struct {
 	For    time.Duration `yaml:"for"`
 	Return Return        `yaml:"return"`
 
-	// The parameters of Degrade, SlowDisk, ClockSkew, and LoadBurst or LimitCPU, in that order.
+	// The parameters of Degrade, SlowDisk, ClockSkew, LoadBurst or LimitCPU, and CutBackhaul, in that order.
 	Network    Network       `yaml:"network"`
 	FsyncDelay time.Duration `yaml:"fsync_delay"`
 	Offset     time.Duration `yaml:"offset"`
 	Factor     float64       `yaml:"factor"`
+	Zones      []int         `yaml:"zones"`
 }
 
 // The values of Selector.Voters.
@@ -77,6 +83,7 @@ const (
 // Selector chooses the nodes of a fault. Random stands alone, or limits Class, HostsOfStage or VotersAll.
 type Selector struct {
 	Zones                int    `yaml:"zones"`
+	Cells                int    `yaml:"cells"`
 	Random               int    `yaml:"random"`
 	Class                string `yaml:"class"`
 	Voters               string `yaml:"voters"`

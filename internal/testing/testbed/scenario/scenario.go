@@ -67,6 +67,8 @@ type Network struct {
 	Loss          *float64       `yaml:"loss"`
 	NodeBandwidth *Bandwidth     `yaml:"node_bandwidth"`
 	Fades         *Fades         `yaml:"fades"`
+	// Mesh replaces RTT, Jitter and Loss in a Scenario.
+	Mesh *Mesh `yaml:"mesh"`
 }
 
 // Fades are intervals in which one node loses all packets.
@@ -84,7 +86,9 @@ type Pipeline struct {
 	RateSkew  float64 `yaml:"rate_skew"`
 	Producers int     `yaml:"producers"`
 	// ProducerClass, unless empty, is the class of the nodes through whose spools the producers publish.
-	ProducerClass string     `yaml:"producer_class"`
+	ProducerClass string `yaml:"producer_class"`
+	// ConsumerZones holds the cells in which the consumers of the copies are, in turns.
+	ConsumerZones []int      `yaml:"consumer_zones"`
 	Keys          Keys       `yaml:"keys"`
 	MessageSize   RandomSize `yaml:"message_size"`
 	Stages        []Stage    `yaml:"stages"`

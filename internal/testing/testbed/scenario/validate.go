@@ -37,6 +37,7 @@ func (s *Scenario) validate() error {
 	validateMix(v, "leave_mix", s.LeaveMix, Disconnect, PowerLoss, Pause, Drain)
 	validateMix(v, "join_mix", s.JoinMix, IntactDisk, StaleDisk, EmptyDisk, NewNode)
 	v.validateNetwork("network", s.Network)
+	v.validateMesh()
 	names := map[string]bool{"": true}
 	for index, pipeline := range s.Pipelines {
 		path := fmt.Sprintf("pipelines[%d]", index)
@@ -98,6 +99,7 @@ func (v *validator) validatePipeline(path string, pipeline Pipeline) {
 	v.require(isFiniteNonNegative(pipeline.RateSkew), "%s.rate_skew %v is out of range", path, pipeline.RateSkew)
 	v.require(pipeline.Producers > 0, "%s.producers %d must be positive", path, pipeline.Producers)
 	v.require(pipeline.ProducerClass == "" || v.classSizes[pipeline.ProducerClass] > 0, "%s.producer_class %q has no nodes", path, pipeline.ProducerClass)
+	v.validateCells(path+".consumer_zones", pipeline.ConsumerZones)
 	v.require(pipeline.Keys.Count > 0, "%s.keys.count %d must be positive", path, pipeline.Keys.Count)
 	v.require(isFiniteNonNegative(pipeline.Keys.Skew), "%s.keys.skew %v is out of range", path, pipeline.Keys.Skew)
 	v.require(len(pipeline.Stages) > 0, "%s.stages is empty", path)
@@ -136,10 +138,10 @@ func (v *validator) validateFault(path string, fault Fault) {
 	v.require(0 <= fault.At && fault.At < v.scenario.Duration, "%s.at %v is outside the duration %v",
 		path, fault.At, v.scenario.Duration)
 	v.require(fault.For >= 0, "%s.for %v is negative", path, fault.For)
-	v.require(slices.Contains(Actions, fault.Action), "%s.action %q is unknown: expected one of %v",
-		path, fault.Action, Actions)
+	actions := slices.Concat(Actions, MeshActions)
+	v.require(slices.Contains(actions, fault.Action), "%s.action %q is unknown: expected one of %v", path, fault.Action, actions)
 	returns := []Return{IntactDisk}
-	if !fault.Action.TargetsPipelines() {
+	if !fault.Action.TargetsPipelines() && fault.Action != CutBackhaul {
 		returns = append(returns, StaleDisk, EmptyDisk, CorruptDisk, Never)
 	}
 	v.require(slices.Contains(returns, fault.Return), "%s.return %q is invalid: expected one of %v",
@@ -153,10 +155,14 @@ func (v *validator) validateFault(path string, fault Fault) {
 	requireParameter("fsync_delay", fault.FsyncDelay != 0, SlowDisk)
 	requireParameter("offset", fault.Offset != 0, ClockSkew)
 	requireParameter("factor", fault.Factor != 0, LoadBurst, LimitCPU)
+	requireParameter("zones", len(fault.Zones) > 0, CutBackhaul)
 	v.require(fault.FsyncDelay >= 0, "%s.fsync_delay %v is negative", path, fault.FsyncDelay)
 	v.require(isFiniteNonNegative(fault.Factor), "%s.factor %v is out of range", path, fault.Factor)
 	v.validateNetwork(path+".network", fault.Network)
-	v.validateSelector(path+".select", fault.Select)
+	v.validateMeshFault(path, fault)
+	if fault.Action != CutBackhaul {
+		v.validateSelector(path+".select", fault.Select)
+	}
 }
 
 func (v *validator) validateSelector(path string, selector Selector) {
@@ -169,6 +175,8 @@ func (v *validator) validateSelector(path string, selector Selector) {
 	case Selector{All: true}:
 	case Selector{Zones: selector.Zones}:
 		requireRange("zones", selector.Zones, 1, v.scenario.Zones)
+	case Selector{Cells: selector.Cells}:
+		requireRange("cells", selector.Cells, 1, v.scenario.Zones)
 	case Selector{Random: selector.Random}:
 		v.require(selector.Random > 0, "%s.random %d must be positive", path, selector.Random)
 	case Selector{Class: selector.Class, Random: selector.Random}:

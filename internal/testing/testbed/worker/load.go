@@ -12,6 +12,7 @@ import (
 	"furrow.example/furrow/checker"
 	"furrow.example/furrow/client"
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/testing/testbed/scenario"
 	"furrow.example/furrow/internal/testing/testbed/workload"
 )
 
@@ -26,7 +27,7 @@ const (
 type load struct {
 	lifetime context.Context
 	plan     *workload.Plan
-	seed     uint64
+	scenario *scenario.Scenario
 	clock    *runClock
 	recorder workload.Recorder
 	dialer   Dialer
@@ -38,9 +39,9 @@ type load struct {
 	consumers map[int]*consumer
 }
 
-func newLoad(lifetime context.Context, plan *workload.Plan, seed uint64, clock *runClock, recorder workload.Recorder) *load {
+func newLoad(lifetime context.Context, definition *scenario.Scenario, clock *runClock, recorder workload.Recorder) *load {
 	return &load{
-		lifetime: lifetime, plan: plan, seed: seed, clock: clock, recorder: recorder,
+		lifetime: lifetime, plan: workload.NewPlan(definition.Pipelines, definition.Seed), scenario: definition, clock: clock, recorder: recorder,
 		producers: map[checker.EndpointID]*producer{}, spoolers: map[checker.EndpointID]*spooler{}, consumers: map[int]*consumer{},
 	}
 }
@@ -48,11 +49,11 @@ func newLoad(lifetime context.Context, plan *workload.Plan, seed uint64, clock *
 func (l *load) connect(access Access, isHosted func(pipeline int) bool) error {
 	group, groupContext := errgroup.WithContext(l.lifetime)
 	group.SetLimit(runtime.NumCPU())
-	connectClient := func(name string, clientIndex int, open func(context.Context, *client.Client) error) {
+	connectClient := func(name string, clientIndex, cell int, open func(context.Context, *client.Client) error) {
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(groupContext, connectTimeout)
 			defer cancel()
-			dialed, err := l.dial(access, clientIndex)
+			dialed, err := l.dial(access, clientIndex, cell)
 			if err == nil {
 				err = open(ctx, dialed)
 			}
@@ -68,14 +69,16 @@ func (l *load) connect(access Access, isHosted func(pipeline int) bool) error {
 			if endpoint.IsSpooling {
 				l.spoolers[id] = newSpooler(l.producers[id], access)
 			} else {
-				connectClient(l.plan.Topology.FormatEndpoint(id), index, l.producers[id].open)
+				cell, _ := l.scenario.LocateClients(endpoint.Pipeline)
+				connectClient(l.plan.Topology.FormatEndpoint(id), index, cell, l.producers[id].open)
 			}
 		}
 	}
 	for index, pipeline := range l.plan.Pipelines {
 		if isHosted(index) {
 			l.consumers[index] = &consumer{load: l, pipeline: index}
-			connectClient("the consumer of "+pipeline.Name, len(l.plan.Topology.Endpoints)+index, l.consumers[index].open)
+			_, cell := l.scenario.LocateClients(index)
+			connectClient("the consumer of "+pipeline.Name, len(l.plan.Topology.Endpoints)+index, cell, l.consumers[index].open)
 		}
 	}
 	if err := group.Wait(); err != nil {
@@ -87,10 +90,10 @@ func (l *load) connect(access Access, isHosted func(pipeline int) bool) error {
 	return nil
 }
 
-func (l *load) dial(access Access, clientIndex int) (*client.Client, error) {
-	random := rand.New(rand.NewPCG(l.seed, ^uint64(clientIndex)))
+func (l *load) dial(access Access, clientIndex, cell int) (*client.Client, error) {
+	random := rand.New(rand.NewPCG(l.scenario.Seed, ^uint64(clientIndex)))
 	known := access.APIAddresses
-	access.APIAddresses = nil
+	access.APIAddresses, access.Radio.Cell = nil, cell
 	for _, index := range random.Perm(len(known))[:min(len(known), initialAddressCount)] {
 		access.APIAddresses = append(access.APIAddresses, known[index])
 	}

@@ -62,6 +62,7 @@ func (s *Service) AddNode(definition NodeDefinition, addresses *portlease.NodeAd
 		CredentialsPath:   filepath.Join(s.directories.data, name+".pem"),
 		Address:           addresses.Peer, APIAddress: addresses.API,
 		Zone: definition.Zone, Class: definition.Class, DiskLimit: definition.DiskLimit, HasDebugLog: s.setup.HasDebugLog,
+		Mesh: s.meshConfig,
 	}
 	if definition.IsProfiled {
 		node.config.ProfilePathPrefix = filepath.Join(s.directories.work, name)
@@ -69,6 +70,7 @@ func (s *Service) AddNode(definition NodeDefinition, addresses *portlease.NodeAd
 	node.options = nodeproc.Options{
 		Executable:       s.config.Executable,
 		LogPath:          filepath.Join(s.directories.work, name+".log"),
+		MeshFile:         s.meshFile,
 		IsSingleThreaded: s.setup.NodeCount > runtime.NumCPU(),
 		HasLowPriority:   s.setup.NodeCount > maxNormalPriorityNodesPerCore*runtime.NumCPU(),
 		ReducesWakeups:   s.setup.ReducesWakeups,

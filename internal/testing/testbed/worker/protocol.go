@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"furrow.example/furrow/checker"
+	"furrow.example/furrow/internal/network/portlease"
+	"furrow.example/furrow/internal/platform/sim/mesh"
 	"furrow.example/furrow/internal/testing/testbed/history"
 	"furrow.example/furrow/internal/testing/testbed/nodeproc"
 	"furrow.example/furrow/internal/testing/testbed/radio"
@@ -73,6 +75,19 @@ type Access struct {
 	APIAddresses     []string
 	Authority, Token string
 	Radio            radio.Conditions
+}
+
+// MeshChange moves nodes, or replaces the state of the backhaul links.
+type MeshChange struct {
+	Locations               []NodeLocation
+	SetsLinks               bool
+	DownLinks, AvoidedLinks []mesh.Link
+}
+
+// NodeLocation is the present cell of a node on any machine.
+type NodeLocation struct {
+	Addresses portlease.NodeAddresses
+	Cell      int
 }
 
 // LoadPeriod is the time in which producers schedule messages. Their starts are spread evenly over RampTime, because

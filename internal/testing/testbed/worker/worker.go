@@ -10,6 +10,7 @@ import (
 	"maps"
 	"net/netip"
 	"net/rpc"
+	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -17,9 +18,9 @@ import (
 	"time"
 
 	"furrow.example/furrow/internal/network/portlease"
+	"furrow.example/furrow/internal/platform/sim/mesh"
 	"furrow.example/furrow/internal/testing/testbed/history"
 	"furrow.example/furrow/internal/testing/testbed/scenario"
-	"furrow.example/furrow/internal/testing/testbed/workload"
 )
 
 // ServiceName is the prefix of the method names of Service in calls.
@@ -51,6 +52,9 @@ type Service struct {
 	setup       Setup
 	directories directories
 	load        *load
+	// meshConfig and meshFile are nil in a flat network.
+	meshConfig *mesh.Config
+	meshFile   *os.File
 
 	mutex      sync.Mutex
 	nodes      map[string]*hostedNode
@@ -88,16 +92,17 @@ func (s *Service) Setup(setup Setup, machine *Machine) error {
 	if err != nil {
 		return err
 	}
+	parsed.Seed = setup.Seed
 	parsed.ScaleLoad(setup.LoadFactor)
 	storage := resolveStorage(setup.Storage, setup.NodeCount)
 	if s.directories, err = createDirectories(s.config.ParentDirectory, storage); err != nil {
 		return err
 	}
 	s.setup = setup
-	s.load = newLoad(s.lifetime, workload.NewPlan(parsed.Pipelines, setup.Seed), setup.Seed, &s.clock, &s.records)
+	s.load = newLoad(s.lifetime, parsed, &s.clock, &s.records)
 	go recordHostUsage(s.lifetime, setup.MachineIndex, &s.records)
 	*machine = Machine{CoreCount: runtime.NumCPU(), Storage: storage, WorkDirectory: s.directories.work}
-	return nil
+	return s.createMesh(parsed.BuildMeshConfig())
 }
 
 // ReadClock returns the machine's time.
@@ -182,6 +187,7 @@ func (s *Service) Shutdown(shutdown Shutdown, _ *Empty) error {
 		stopping.Go(node.close)
 	}
 	stopping.Wait()
+	_ = s.meshFile.Close() // It is nil in a flat network.
 	return errors.Join(s.ports.Close(), s.directories.remove(shutdown.KeepsFiles))
 }
 
