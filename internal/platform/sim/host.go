@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/platform"
 )
@@ -30,6 +32,8 @@ type Host struct {
 	CPULimit float64
 	// Link degrades the host's link. It may be changed at any time.
 	Link HostLink
+	// Cell locates the host in World.Mesh. It may be changed at any time.
+	Cell int
 	// WallTimeOffset is the error of the host's calendar time.
 	WallTimeOffset time.Duration
 	// ClockRate is the speed of the monotonic clock relative to virtual time. It is read at Start.
@@ -41,6 +45,8 @@ type Host struct {
 	process *process
 	radio   radio
 	cpuTime time.Duration
+	// nameHash selects the route to the host among equally short ones.
+	nameHash uint64
 }
 
 // AddHost adds a stopped host with an empty disk. boot builds the host's state machines at each Start.
@@ -53,6 +59,7 @@ func (w *World) AddHost(name string, boot func(env platform.Env)) *Host {
 // AddClientHost is AddHost for a machine that is no node, and that Hosts does not list.
 func (w *World) AddClientHost(name string, boot func(env platform.Env)) *Host {
 	host := &Host{Name: name, DiskCapacity: 1 << 30, SyncDelay: 10 * time.Millisecond, ClockRate: 1, world: w, boot: boot}
+	host.nameHash = xxhash.Sum64String(name)
 	host.WipeDisk()
 	host.HasDiskFault = false
 	w.hosts[name] = host

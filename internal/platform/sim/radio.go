@@ -26,6 +26,9 @@ type radio struct {
 	// uplinkEndTime and downlinkEndTime are when each queue will be empty.
 	uplinkEndTime, downlinkEndTime time.Duration
 	fadeEndTime                    time.Duration
+	// The last channel access in a mesh was for accessReceiver, at accessTime.
+	accessReceiver *Host
+	accessTime     time.Duration
 }
 
 // Fade loses all packets to and from the host for duration. It is independent of Isolate.
@@ -49,15 +52,15 @@ func (p path) reverse() path { return path{from: p.to, to: p.from} }
 
 func (p path) isOpen() bool {
 	world := p.from.world
-	return world.now >= max(p.from.radio.fadeEndTime, p.to.radio.fadeEndTime) && world.CanReach(p.from.Name, p.to.Name)
+	return world.now >= max(p.from.radio.fadeEndTime, p.to.radio.fadeEndTime) && world.CanReach(p.from.Name, p.to.Name) && p.hasOpenRoute()
 }
 
 func (p path) getDelay() time.Duration {
-	return max(p.from.world.Link.Delay, p.from.Link.Delay, p.to.Link.Delay)
+	return max(p.from.world.Link.Delay, p.from.Link.Delay, p.to.Link.Delay, p.findRoute().Delay)
 }
 
 func (p path) getJitter() time.Duration {
-	return max(p.from.world.Link.Jitter, p.from.Link.Jitter, p.to.Link.Jitter)
+	return max(p.from.world.Link.Jitter, p.from.Link.Jitter, p.to.Link.Jitter, p.findRoute().Jitter)
 }
 
 func (p path) getIdleRoundTripTime() time.Duration {
@@ -69,11 +72,11 @@ func (p path) drawDelay() time.Duration {
 }
 
 func (p path) drawLoss() bool {
-	return p.from.world.DrawChance(max(p.from.world.Link.Loss, p.from.Link.Loss, p.to.Link.Loss))
+	return p.from.world.DrawChance(max(p.from.world.Link.Loss, p.from.Link.Loss, p.to.Link.Loss, p.findRoute().Loss))
 }
 
 // transmitPacket passes one packet through the sender's uplink and the receiver's downlink. It enters both queues at
-// once, which saves an event, and is delayed by the longer one.
+// once, which saves an event, and is delayed by the longer one and by those of a mesh.
 func (p path) transmitPacket(payloadBytes int) (queueDelay time.Duration, isLost bool) {
 	world, size := p.from.world, payloadBytes+packetOverheadBytes
 	world.traffic.WireByteCount += int64(size)
@@ -84,7 +87,10 @@ func (p path) transmitPacket(payloadBytes int) (queueDelay time.Duration, isLost
 		queueDelay = max(queueDelay, *endTime-world.now)
 		return hasCapacity
 	}
-	isLost = !enqueue(&p.from.radio.uplinkEndTime, p.from.computeAirtime(size)) || !p.isOpen() || p.drawLoss() ||
-		!enqueue(&p.to.radio.downlinkEndTime, p.to.computeAirtime(size))
-	return queueDelay, isLost
+	if !enqueue(&p.from.radio.uplinkEndTime, p.from.computeAirtime(size)) {
+		return queueDelay, true
+	}
+	meshDelay, hasArrived := p.transmitOverMesh(size)
+	isLost = !hasArrived || !p.isOpen() || p.drawLoss() || !enqueue(&p.to.radio.downlinkEndTime, p.to.computeAirtime(size))
+	return queueDelay + meshDelay, isLost
 }

@@ -23,6 +23,7 @@ type train struct {
 	sendTime   time.Duration
 	receiver   *process
 	generation int
+	isAckLost  bool
 }
 
 // flight is a sender's state for the unacknowledged trains to one peer.
@@ -48,8 +49,12 @@ func (p *peer) receiveTrain(sent *train) {
 	if !p.canDecrypt(sent.receiver) {
 		sent.lostBytes = sent.byteCount
 	}
-	// An acknowledgement waits in the queues of the reverse path, but takes no airtime.
+	// An acknowledgement waits in the queues of the reverse path, but takes airtime only in a mesh.
 	queueDelay := max(0, max(p.path.to.radio.uplinkEndTime, p.path.from.radio.downlinkEndTime)-p.world.now)
+	if sent.lostBytes < sent.byteCount {
+		meshDelay, hasArrived := p.path.reverse().transmitAckOverMesh()
+		queueDelay, sent.isAckLost = queueDelay+meshDelay, !hasArrived
+	}
 	forwardRTT := p.world.now - sent.sendTime + p.path.drawDelay()
 	p.world.After(sent.sendTime+forwardRTT+queueDelay-p.world.now, func() { p.receiveAck(sent, forwardRTT) })
 	if sent.lostBytes < sent.byteCount {
@@ -72,7 +77,7 @@ func (p *peer) receiveAck(sent *train, forwardRTT time.Duration) {
 		return
 	}
 	p.overdueTrains = append(p.overdueTrains, sent)
-	if sent.lostBytes == sent.byteCount || !p.drawAnswer() {
+	if sent.lostBytes == sent.byteCount || sent.isAckLost || !p.drawAnswer() {
 		p.scheduleProbe()
 		return
 	}
@@ -108,7 +113,11 @@ func (p *peer) releaseOverdueTrains(roundTripTime time.Duration) {
 func (p *peer) scheduleProbe() {
 	if !p.isProbing {
 		p.isProbing = true
-		p.world.After(congestion.ComputeProbeInterval(p.world.now-p.progressTime), p.finishProbe)
+		interval := congestion.ComputeProbeInterval(p.world.now - p.progressTime)
+		if p.world.Mesh != nil { // Probes take airtime there, so they need the lower bound of package transport.
+			interval = max(interval, p.estimateRTT()/3)
+		}
+		p.world.After(interval, p.finishProbe)
 	}
 }
 
@@ -116,7 +125,7 @@ func (p *peer) finishProbe() {
 	p.isProbing = false
 	switch {
 	case p.network.process.hasEnded, len(p.overdueTrains) == 0 && !p.isPaused:
-	case !p.path.drawLoss() && p.drawAnswer():
+	case (p.world.Mesh == nil || p.path.exchangeProbeOverMesh()) && !p.path.drawLoss() && p.drawAnswer():
 		p.dropStaleSession()
 		p.releaseOverdueTrains(p.estimateRTT())
 		p.dialIfNeeded()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/platform/sim/mesh"
 	"furrow.example/furrow/internal/platform/timerqueue"
 )
 
@@ -16,6 +17,8 @@ import (
 type World struct {
 	// Link describes every link. It may be changed at any time.
 	Link Link
+	// Mesh is nil in a flat network. See EnableMesh.
+	Mesh *mesh.Mesh
 	// CongestionChance is the probability that a call of IsCongested returns true although the path is not congested.
 	CongestionChance float64
 	// Random is the source of all randomness in the run.
@@ -32,6 +35,7 @@ type World struct {
 	isolated   map[string]bool
 	logHandler slog.Handler
 	traffic    Traffic
+	router     *mesh.Router
 }
 
 // NewWorld returns a world without hosts whose links take 20 ms and lose nothing.

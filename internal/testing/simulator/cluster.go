@@ -21,6 +21,7 @@ import (
 	"furrow.example/furrow/internal/node/dataplane/runner"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
+	"furrow.example/furrow/internal/platform/sim/mesh"
 	"furrow.example/furrow/task"
 )
 
@@ -46,6 +47,8 @@ type Options struct {
 	Handlers task.Registry
 	// Link defaults to RadioLink.
 	Link sim.Link
+	// Mesh, unless nil, has a cell for each zone. It needs Link.HasTransport.
+	Mesh *mesh.Config
 	// Labels replaces the labels of the first nodes. A map with several entries has no deterministic encoding.
 	Labels []map[string]string
 	// ProtocolVersion is the version that all nodes announce, if it is not the current one.
@@ -88,6 +91,9 @@ func StartCluster(options Options) (*Cluster, error) {
 	c.wrapLauncher = options.WrapLauncher
 	maps.Copy(c.handlers, options.Handlers)
 	c.World.Link = cmp.Or(options.Link, RadioLink)
+	if options.Mesh != nil {
+		c.World.EnableMesh(*options.Mesh)
+	}
 	c.installEventHooks(os.Getenv("FURROW_SIM_LOG") != "")
 
 	founder := c.Node(c.AddNode().Name)
@@ -132,6 +138,7 @@ func (c *Cluster) AddNode() *sim.Host {
 		})
 		c.incarnations = append(c.incarnations, c.nodes[name])
 	})
+	host.Cell = index % c.zoneCount
 	host.Start()
 	return host
 }

@@ -1,6 +1,7 @@
 package experiment_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"os"
@@ -22,8 +23,11 @@ const (
 )
 
 var (
-	seedOffset   = flag.Uint64("seed-offset", 0, "added to the seed of each benchmark's scenario")
-	scenarioPath = flag.String("scenario", "", "the file that BenchmarkScenario runs instead of its own")
+	seedOffset       = flag.Uint64("seed-offset", 0, "added to the seed of each benchmark's scenario")
+	loadFactor       = flag.Float64("load-factor", 1, "multiplies the input rates of the file that -scenario names")
+	scenarioDuration = flag.Duration("duration", 0, "replaces the duration of the file that -scenario names")
+	hasNoChurn       = flag.Bool("no-churn", false, "removes the churn, which is not simulated, from the file that -scenario names")
+	scenarioPath     = flag.String("scenario", "", "the file that BenchmarkScenario runs instead of its own")
 )
 
 // An experiment allocates much and retains little.
@@ -73,6 +77,10 @@ func runDefinitionBenchmark(b *testing.B, name string, definition scenario.Scena
 			b.ReportMetric(result.Failover.P50, "failover-p50-ms")
 			b.ReportMetric(result.Failover.P99, "failover-p99-ms")
 		}
+		if result.Mesh != nil {
+			b.ReportMetric(100*result.Mesh.Cells.HighestUtilization, "busiest-cell-%")
+			b.ReportMetric(100*result.Mesh.Links.HighestUtilization, "busiest-link-%")
+		}
 		if len(result.Faults) == 1 {
 			b.ReportMetric(result.Faults[0].GoodputRatio, "goodput-ratio")
 			b.ReportMetric(result.Faults[0].MeanGoodput, "results/s")
@@ -80,6 +88,9 @@ func runDefinitionBenchmark(b *testing.B, name string, definition scenario.Scena
 		if testing.Verbose() {
 			for _, fault := range result.Faults {
 				b.Logf("%s on %d nodes: goodput_ratio %.2f, latency_ms %v", fault.Action, len(fault.Nodes), fault.GoodputRatio, fault.Latency)
+			}
+			if result.Mesh != nil {
+				b.Logf("cells: %v, %d channel accesses; links: %v", result.Mesh.Cells, result.Mesh.ChannelAccesses, result.Mesh.Links)
 			}
 			b.Log("results in each second:", result.Goodput)
 		}
@@ -160,7 +171,15 @@ func BenchmarkLoss(b *testing.B) {
 // BenchmarkScenario runs files of the testbed, with which its figures can be compared.
 func BenchmarkScenario(b *testing.B) {
 	if *scenarioPath != "" {
-		runBenchmark(b, "file", *scenarioPath, func(*experiment.Experiment) {})
+		definition := loadScenario(b, *scenarioPath)
+		definition.ScaleLoad(*loadFactor)
+		definition.Duration = cmp.Or(*scenarioDuration, definition.Duration)
+		for index := range definition.Nodes {
+			if *hasNoChurn {
+				definition.Nodes[index].Uptime = nil
+			}
+		}
+		runDefinitionBenchmark(b, "file", *definition, func(*experiment.Experiment) {})
 		return
 	}
 	for _, name := range []string{"gray_failures", "overload", "double_loss", "large_state"} {

@@ -32,6 +32,7 @@ type producer struct {
 
 func (e *Experiment) startProducer(id checker.EndpointID) *producer {
 	endpoint, p := e.Plan.Topology.Endpoints[id], &producer{experiment: e, generator: e.Plan.NewGenerator(id)}
+	cell, _ := e.scenario.LocateClients(endpoint.Pipeline)
 	p.startDelay = e.World.DrawDuration(e.scenario.Warmup / 3)
 	for _, target := range e.Plan.Topology.ListTasks(endpoint.Pipeline, endpoint.Stage) {
 		partition := &publisher{name: fmt.Sprintf("producer-%d-%d", id, target)}
@@ -39,7 +40,7 @@ func (e *Experiment) startProducer(id checker.EndpointID) *producer {
 			experiment: e, task: e.GetTaskID(target), selectNodes: (*gateway.Gateway).SelectProducerNodes, onActivate: partition.resendMessages,
 			hasBackup: true,
 		}
-		partition.start(partition.name)
+		partition.start(partition.name, cell)
 		p.partitions = append(p.partitions, partition)
 	}
 	for _, key := range e.Plan.ListFillKeys(id) {
@@ -129,7 +130,8 @@ type consumer struct {
 func (e *Experiment) startConsumer(id checker.EndpointID) *consumer {
 	c := &consumer{}
 	c.stream = stream{experiment: e, task: e.GetTaskID(id), selectNodes: (*gateway.Gateway).SelectConsumerNodes, onActivate: c.subscribe}
-	c.start(fmt.Sprint("consumer-", id))
+	_, cell := e.scenario.LocateClients(e.Plan.Topology.Endpoints[id].Pipeline)
+	c.start(fmt.Sprint("consumer-", id), cell)
 	c.acknowledgePeriodically()
 	return c
 }
@@ -160,7 +162,7 @@ func (c *consumer) receiveResult(subscription *gateway.Subscription, result gate
 	c.receivedCount++
 	c.experiment.meter.observeResult(decodeHeader(result.Payload))
 	// A real stream returns its credit in acknowledgements, which need no message of their own.
-	c.active.node.Env.Clock.AfterFunc(c.experiment.World.Link.Delay, func() { subscription.Release(result.Size()) })
+	c.active.node.Env.Clock.AfterFunc(c.experiment.oneWayDelay, func() { subscription.Release(result.Size()) })
 }
 
 func (c *consumer) acknowledgePeriodically() {

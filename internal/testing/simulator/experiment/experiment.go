@@ -39,6 +39,8 @@ type Experiment struct {
 	consumers   map[checker.EndpointID]*consumer
 	calls       callTable
 	meter       meter
+	// oneWayDelay is that of a typical path.
+	oneWayDelay time.Duration
 	// loadFactor multiplies the rates of all producers.
 	loadFactor float64
 	// isFilling is set while messages fill the keyed state, before warmup.
@@ -53,7 +55,7 @@ func Start(definition *scenario.Scenario) (*Experiment, error) {
 		return nil, err
 	}
 	e := &Experiment{
-		Plan: workload.NewPlan(definition.Pipelines, definition.Seed), scenario: definition, loadFactor: 1,
+		Plan: workload.NewPlan(definition.Pipelines, definition.Seed), scenario: definition, loadFactor: 1, oneWayDelay: definition.ComputeTypicalRTT() / 2,
 		classes: map[string]*scenario.NodeClass{}, producers: map[checker.EndpointID]*producer{}, baselineCPU: map[string]float64{},
 		consumers: map[checker.EndpointID]*consumer{}, calls: callTable{callbacks: map[uint64]func(){}},
 	}
@@ -102,6 +104,7 @@ func (e *Experiment) startCluster() (err error) {
 		Seed: e.scenario.Seed, NodeCount: e.scenario.CountNodes(), ZoneCount: e.scenario.Zones,
 		Handlers:     task.Registry{stageHandler: e.newStageTask},
 		WrapLauncher: simulator.DelayTasks(e.getTaskDelays),
+		Mesh:         e.scenario.BuildMeshConfig(),
 		Link:         sim.Link{Delay: link.Delay, Jitter: link.Jitter, Loss: link.Loss, BytesPerSecond: link.BytesPerSecond, HasTransport: true},
 	}
 	var classes []*scenario.NodeClass
@@ -179,6 +182,9 @@ func (e *Experiment) runWarmup() {
 		e.baselineCPU[host.Name] = float64(host.CPUTime()-initialCPUTimes[host.Name]) / float64(max(1, baseline.End-baseline.Start))
 	}
 	e.meter.warmupBytes, e.meter.warmupDiskBytes = world.Traffic().WireByteCount, e.meter.countDiskBytes()
+	if world.Mesh != nil {
+		e.meter.warmupMeshUsage = world.Mesh.ReadUsage()
+	}
 	e.OnRecord(e.meter.observeRecord)
 }
 

@@ -7,13 +7,14 @@ import (
 	"time"
 
 	"furrow.example/furrow/internal/platform/sim"
+	"furrow.example/furrow/internal/platform/sim/mesh"
 	"furrow.example/furrow/internal/testing/testbed/measure"
 	"furrow.example/furrow/internal/testing/testbed/scenario"
 )
 
 var simulatedActions = []scenario.Action{
 	scenario.Disconnect, scenario.PowerLoss, scenario.Pause, scenario.Degrade, scenario.FillDisk, scenario.SlowDisk,
-	scenario.LimitCPU, scenario.LoadBurst,
+	scenario.LimitCPU, scenario.LoadBurst, scenario.CutBackhaul, scenario.Roam,
 }
 
 // fault is a fault that has started.
@@ -52,7 +53,14 @@ func (e *Experiment) InjectFault(definition scenario.Fault, nodes ...string) {
 		e.openOutages(nodes)
 	}
 	e.meter.faults = append(e.meter.faults, injected)
+	if definition.Action == scenario.CutBackhaul {
+		e.applyLinkFaults()
+	}
 	for _, name := range injected.nodes {
+		if host := e.World.Host(name); definition.Action == scenario.Roam { // It is silent until the end, so it can move now.
+			cells := e.World.Mesh.ListAdjacentCells(host.Cell)
+			host.Cell = cells[e.World.Random.IntN(len(cells))]
+		}
 		e.applyFaults(e.World.Host(name))
 	}
 	if definition.For > 0 {
@@ -80,9 +88,22 @@ func (e *Experiment) endFault(ended *fault) {
 	if ended.Action == scenario.LoadBurst {
 		e.SetLoadFactor(e.loadFactor / ended.Factor)
 	}
+	if ended.Action == scenario.CutBackhaul {
+		e.applyLinkFaults()
+	}
 	for _, name := range ended.nodes {
 		e.applyFaults(e.World.Host(name))
 	}
+}
+
+func (e *Experiment) applyLinkFaults() {
+	var links []mesh.Link
+	for _, active := range e.meter.faults {
+		if active.Action == scenario.CutBackhaul && active.period.Contains(e.World.Now()) {
+			links = append(links, mesh.Link(active.Zones))
+		}
+	}
+	e.World.SetDownLinks(links...)
 }
 
 // applyFaults combines the settings of the host's class with its active faults.
@@ -95,7 +116,7 @@ func (e *Experiment) applyFaults(host *sim.Host) {
 			continue
 		}
 		switch isActive[active.Action] = true; active.Action {
-		case scenario.Disconnect:
+		case scenario.Disconnect, scenario.Roam:
 			e.World.Isolate(host.Name)
 		case scenario.PowerLoss:
 			host.Crash()

@@ -7,6 +7,7 @@ import (
 
 	"furrow.example/furrow/checker"
 	"furrow.example/furrow/internal/platform/sim"
+	"furrow.example/furrow/internal/platform/sim/mesh"
 	"furrow.example/furrow/internal/testing/testbed/history"
 	"furrow.example/furrow/internal/testing/testbed/measure"
 	"furrow.example/furrow/internal/testing/testbed/report"
@@ -34,6 +35,8 @@ type Result struct {
 	SentBytes int64
 	// DiskBytes is the size of the values that all nodes have written, without the headers and the padding of a WAL.
 	DiskBytes int64
+	// Mesh is nil in a flat network.
+	Mesh *report.Mesh
 	// Goodput holds the number of results in each second.
 	Goodput []int
 	// Faults is in the order of their start.
@@ -61,6 +64,7 @@ type meter struct {
 	warmup               measure.Period
 	warmupDiskBytes      int64
 	warmupBytes          int64
+	warmupMeshUsage      mesh.Usage
 	faults               []*fault
 	outages              map[checker.EndpointID]outage
 	latencies, failovers measure.Histogram
@@ -137,6 +141,10 @@ func (m *meter) summarize() Result {
 		Latency: m.latencies.Summarize(), Failover: m.failovers.Summarize(), FalseFailoverCount: m.falseFailoverCount,
 		MoveCount: m.moveCount, UndeliveredCount: m.undeliveredCount, SentBytes: m.world.Traffic().WireByteCount - m.warmupBytes,
 		DegradedNodes: m.degradedNodes, DiskBytes: m.countDiskBytes() - m.warmupDiskBytes,
+	}
+	if shared := m.world.Mesh; shared != nil {
+		used := measure.MeshUsed{CellCount: shared.CellCount, Elapsed: m.world.Now() - m.warmup.End, Usage: shared.ReadUsage().Subtract(m.warmupMeshUsage)}
+		result.Mesh = used.Summarize()
 	}
 	for start := m.warmup.End; start < m.world.Now(); start += time.Second {
 		result.Goodput = append(result.Goodput, int(m.goodput.ComputeRate(measure.Period{Start: start, End: start + time.Second})))

@@ -9,6 +9,9 @@ import (
 
 // SelectNodes evaluates a selector now. The busiest task is the source of the first pipeline.
 func (e *Experiment) SelectNodes(selector scenario.Selector) (names []string) {
+	if selector == (scenario.Selector{}) {
+		return nil
+	}
 	if count := selector.HoldersOfBusiestTask; count > 0 {
 		holders := e.ListHolders(e.Plan.Topology.ListTasks(0, 0)[0])
 		return holders[:min(count, len(holders))]
@@ -19,11 +22,12 @@ func (e *Experiment) SelectNodes(selector scenario.Selector) (names []string) {
 			isStageHost[e.GetTask(e.GetTaskID(id)).Owner.Name] = true
 		}
 	}
-	zones := e.World.Random.Perm(e.scenario.Zones)[:selector.Zones]
+	zones := e.World.Random.Perm(e.scenario.Zones)[:max(selector.Zones, selector.Cells)]
 	for index, host := range e.World.Hosts() {
 		name := host.Name
 		switch {
 		case selector.Zones > 0 && !slices.Contains(zones, index%e.scenario.Zones):
+		case selector.Cells > 0 && !slices.Contains(zones, host.Cell):
 		case selector.Voters != "" && !e.Node(name).Control.IsVoter():
 		case selector.Class != "" && selector.Class != e.classes[name].Class:
 		case selector.HostsOfStage != "" && !isStageHost[name]:

@@ -113,8 +113,10 @@ func (s *stream) isUsable(name string) bool {
 	return name != "" && s.env.Clock.Now() >= s.exclusions[name].endTime
 }
 
-func (s *stream) start(hostName string) {
-	s.experiment.World.AddClientHost(hostName, func(env platform.Env) { s.env = env }).Start()
+func (s *stream) start(hostName string, cell int) {
+	host := s.experiment.World.AddClientHost(hostName, func(env platform.Env) { s.env = env })
+	host.Cell = cell
+	host.Start()
 	s.env.Network.Handle(clientService, s.experiment.calls.handleCall)
 	s.silenceTimes, s.exclusions = map[*node.Node]time.Duration{}, map[string]exclusion{}
 	s.superviseConnections()
