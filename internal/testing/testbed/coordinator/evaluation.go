@@ -118,4 +118,5 @@ func (e *evaluation) finish(result *report.Report, isCutShort bool) {
 	result.Checked, result.BeyondPromises = e.checker.Coverage(), e.checker.ListExcesses()
 	result.Radio.Payload = e.measuredEdgeBytes
 	e.meter.Finish(result)
+	measure.CompleteTimeBreakdown(result, e.scenario)
 }

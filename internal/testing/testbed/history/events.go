@@ -79,6 +79,10 @@ type Usage struct {
 	IsMeasured bool
 	// Elapsed is the length of the period.
 	Elapsed, CPUTime time.Duration
+	// AllowedCPUTime is Elapsed, times the node's CPU limit if it has one.
+	AllowedCPUTime time.Duration
+	// WakeupDelay is how late the timer that ended the period fired, or 0 if no timer did.
+	WakeupDelay time.Duration
 	// SentBytes holds all bytes sent, with their IP and UDP headers, by purpose.
 	SentBytes map[string]int64
 	// SmallPackets counts the SentPackets below radio.SmallPacketBytes.

@@ -50,11 +50,11 @@ type outage struct {
 	firstNewSequence uint64
 	resumedAt        time.Duration
 	// needsProbe means that the old instance has consumed a probe, which the replacement will therefore not get.
-	needsProbe        bool
-	unavailableReason string
-	hasLostStandby    bool
-	phaseEnds         phaseEnds
-	catchUp           *catchUp
+	needsProbe                   bool
+	unavailableReason            string
+	hasLostStandby, isUnfinished bool
+	phaseEnds                    phaseEnds
+	catchUp                      *catchUp
 }
 
 func newFailoverTracker(shared *run, catchUps *catchUpTracker, publishProbe func(checker.EndpointID)) *failoverTracker {
@@ -264,6 +264,7 @@ func (t *failoverTracker) finish(result *report.Report) {
 			t.closeOutage(open, open.resumedAt)
 		} else {
 			t.results.details.Unfinished++
+			open.isUnfinished = true
 			t.closeOutage(open, t.now)
 		}
 	}

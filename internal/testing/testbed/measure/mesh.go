@@ -22,13 +22,16 @@ func (u *MeshUsed) add(other *MeshUsed) {
 // Summarize returns the figures of the period.
 func (u *MeshUsed) Summarize() *report.Mesh {
 	summarizeHops := func(hops mesh.Usage) (summary report.MeshHops) {
+		var utilizations []float64
 		for _, hop := range hops {
 			utilization := computeRatio(int64(hop.Airtime), int64(u.Elapsed))
+			utilizations = append(utilizations, utilization)
 			summary.MeanUtilization += utilization / float64(len(hops))
 			summary.HighestUtilization = max(summary.HighestUtilization, utilization)
 			summary.HopBytes += hop.ByteCount
 			summary.OverflowPackets += hop.DropCount
 		}
+		summary.MedianUtilization = findMedian(utilizations)
 		return summary
 	}
 	cells := u.Usage[:u.CellCount]

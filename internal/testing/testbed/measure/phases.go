@@ -83,7 +83,7 @@ func (r *failoverResults) addSample(closed *outage, end time.Duration) {
 	}
 	sample := report.FailoverSample{
 		Task: r.plan.Topology.FormatEndpoint(closed.task), DurationMS: ConvertToMilliseconds(end - lost.at),
-		At: r.convertInstant(lost.at), Action: string(lost.cause.Action), From: lost.node, To: closed.replacement,
+		At: r.convertInstant(lost.at), Action: string(lost.cause.Action), From: lost.node, To: closed.replacement, IsUnfinished: closed.isUnfinished,
 		AssignmentCount: closed.assignmentCount, PhaseEnds: r.addPhases(closed, end), NearbyFaults: r.describeNearbyFaults(lost, end),
 	}
 	if closed.hasLostStandby {

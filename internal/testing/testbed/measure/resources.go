@@ -27,8 +27,11 @@ type resourceTracker struct {
 	peakRSSBytes, peakDiskBytes int64
 	packets                     report.Packets
 	diskWrites                  report.DiskWrites
-	links                       map[string]*report.Link
-	hosts                       map[int]hostCPU
+	// times holds the sums of the durations in each node's Usage.
+	times        map[string]history.Usage
+	wakeupDelays Histogram
+	links        map[string]*report.Link
+	hosts        map[int]hostCPU
 }
 
 type hostCPU struct {
@@ -38,7 +41,7 @@ type hostCPU struct {
 
 func newResourceTracker(shared *run) *resourceTracker {
 	return &resourceTracker{
-		run: shared, zones: map[string]string{"": "clients"}, hosts: map[int]hostCPU{},
+		run: shared, zones: map[string]string{"": "clients"}, hosts: map[int]hostCPU{}, times: map[string]history.Usage{},
 		bytesByPurpose: map[string]int64{}, bytesByZone: map[string]int64{}, links: map[string]*report.Link{},
 	}
 }
@@ -83,6 +86,14 @@ func (t *resourceTracker) addUsage(node string, usage *history.Usage) {
 	}
 	if link := t.links[node]; link != nil {
 		link.PeakRSSBytes = max(link.PeakRSSBytes, usage.PeakRSSBytes)
+		sum := t.times[node]
+		t.times[node] = history.Usage{
+			Elapsed: sum.Elapsed + usage.Elapsed, CPUTime: sum.CPUTime + usage.CPUTime, AllowedCPUTime: sum.AllowedCPUTime + usage.AllowedCPUTime,
+			UplinkTime: sum.UplinkTime + usage.UplinkTime, DownlinkTime: sum.DownlinkTime + usage.DownlinkTime, SyncTime: sum.SyncTime + usage.SyncTime,
+		}
+		if usage.WakeupDelay > 0 {
+			t.wakeupDelays.Add(usage.WakeupDelay)
+		}
 		link.Received += usage.ReceivedBytes
 		link.OverflowPackets += usage.OverflowPackets
 		for purpose, byteCount := range usage.SentBytes {
@@ -97,7 +108,12 @@ func (t *resourceTracker) finish(result *report.Report) {
 	for _, byteCount := range t.bytesByZone {
 		result.Radio.Sent += byteCount
 	}
-	for _, link := range t.links {
+	result.TimeBreakdown.WakeupDelay = t.wakeupDelays.Summarize()
+	for node, link := range t.links {
+		sum := t.times[node]
+		link.CPUUse = computeRatio(int64(sum.CPUTime), int64(sum.AllowedCPUTime))
+		link.LinkUse = computeRatio(int64(max(sum.UplinkTime, sum.DownlinkTime)), int64(sum.Elapsed))
+		link.DiskUse = computeRatio(int64(sum.SyncTime), int64(sum.Elapsed))
 		result.Radio.ByNode = append(result.Radio.ByNode, *link)
 	}
 	slices.SortFunc(result.Radio.ByNode, func(a, b report.Link) int { return cmp.Compare(b.Sent, a.Sent) })

@@ -152,7 +152,7 @@ func (c *child) applyConditions(conditions Conditions) error {
 	c.radio.SetBlocked(conditions.BlockedInbound, conditions.BlockedOutbound)
 	c.radio.SetConditions(conditions.Radio)
 	c.clockOffset.Store(int64(conditions.ClockOffset))
-	c.meter.setState(conditions.IsMeasured, conditions.IsDisconnected)
+	c.meter.setState(meterState{isMeasured: conditions.IsMeasured, isDisconnected: conditions.IsDisconnected, cpuLimit: conditions.CPULimit})
 	return errors.Join(c.disk.SetConditions(conditions.Disk), c.profiler.SetEnabled(conditions.IsMeasured))
 }
 
@@ -163,7 +163,7 @@ func (c *child) stop(mode StopMode) error {
 		<-c.daemonStopped
 	}
 	c.radio.SetConnected(false)
-	c.meter.setState(false, true)
+	c.meter.setState(meterState{isDisconnected: true})
 	var diskErr error
 	if mode == StopPowerLoss {
 		diskErr = c.disk.CutPower(rand.New(rand.NewPCG(c.config.Seed, 0)))

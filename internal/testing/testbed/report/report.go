@@ -65,6 +65,7 @@ type Report struct {
 	Startup         Startup          `json:"startup"`
 	Checked         checker.Coverage `json:"checked"`
 	FailoverDetails FailoverDetails  `json:"failover_details"`
+	TimeBreakdown   TimeBreakdown    `json:"time_breakdown"`
 	// UnrecoveredDetails describes the first of the UnrecoveredTasks.
 	UnrecoveredDetails []string      `json:"unrecovered_details,omitempty"`
 	FaultLog           []LoggedFault `json:"fault_log"`
@@ -129,6 +130,7 @@ type Mesh struct {
 // MeshHops summarizes hops of one kind. The utilization of a hop is the fraction of the period in which it was in use.
 type MeshHops struct {
 	MeanUtilization    float64 `json:"mean_utilization"`
+	MedianUtilization  float64 `json:"median_utilization"`
 	HighestUtilization float64 `json:"highest_utilization"`
 	// HopBytes counts each byte once for each hop that it has passed.
 	HopBytes        int64 `json:"hop_bytes"`
@@ -160,6 +162,11 @@ type Link struct {
 	OverflowPackets int64            `json:"overflow_packets"`
 	ByPurpose       map[string]int64 `json:"by_purpose"`
 	PeakRSSBytes    int64            `json:"peak_rss_bytes"`
+	// These are fractions of the time for which the node ran: of one core or of its limit, of the busier direction of
+	// its link, and with an fsync in progress.
+	CPUUse  float64 `json:"cpu_use"`
+	LinkUse float64 `json:"link_use"`
+	DiskUse float64 `json:"disk_use"`
 }
 
 // Control describes the control plane.
@@ -258,7 +265,8 @@ type FailoverSample struct {
 	From       string  `json:"from"`
 	To         string  `json:"to"`
 	// AssignmentCount exceeds 1 if a replacement was itself replaced. The phases from consensus on are those of the last.
-	AssignmentCount int `json:"assignments"`
+	AssignmentCount int  `json:"assignments"`
+	IsUnfinished    bool `json:"unfinished,omitempty"`
 	// PhaseEnds counts from the fault, and omits the phases that were not observed.
 	PhaseEnds    map[string]float64 `json:"phase_end_ms"`
 	NearbyFaults []string           `json:"nearby_faults"`

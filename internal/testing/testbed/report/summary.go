@@ -119,8 +119,11 @@ func (r *Report) FormatVerdict() string {
 	return fmt.Sprintf("PASS: %s, seed %d: no promise was broken", r.Scenario, r.Seed)
 }
 
-// WriteSummary writes the first violations, the notes, the scheduled faults, the main figures and the verdict.
+// WriteSummary writes the time breakdown, the first violations, the notes, the scheduled faults, the main figures and the verdict.
 func (r *Report) WriteSummary(w io.Writer) error {
+	if _, err := io.WriteString(w, r.TimeBreakdown.FormatMarkdown()); err != nil {
+		return err
+	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	for _, violation := range r.Violations[:min(len(r.Violations), maxSummaryViolations)] {
 		fmt.Fprintf(table, "violation of %s: %s\n", violation.Promise, violation.Detail)

@@ -60,6 +60,14 @@ func (s *Scenario) ComputeTypicalRTT() time.Duration {
 	return *cmp.Or(s.Network.RTT, new(time.Duration))
 }
 
+// ComputeTypicalJitter is ComputeTypicalRTT for the jitter.
+func (s *Scenario) ComputeTypicalJitter() time.Duration {
+	if config := s.BuildMeshConfig(); config != nil {
+		return config.ComputeMeanPath().Jitter
+	}
+	return *cmp.Or(s.Network.Jitter, new(time.Duration))
+}
+
 // LocateClients returns the cells of the producers and of the consumer of a pipeline. pipelineIndex counts the copies
 // of all entries of Pipelines. They take the cells in ascending and descending order in turns, which evens out a
 // rate_skew.
