@@ -52,7 +52,9 @@ func (i *injector) runAt(at time.Duration, event func()) {
 }
 
 // scheduleFaults sets the timers of the scenario's faults. start is the end of warmup.
+// Faults with the same time start in file order, because one can exclude nodes from the selection of the next.
 func (i *injector) scheduleFaults(start time.Duration) {
+	startsByTime := map[time.Duration][]func(){}
 	for index, definition := range i.scenario.Faults {
 		if definition.At >= i.scenario.Duration {
 			continue
@@ -66,9 +68,16 @@ func (i *injector) scheduleFaults(start time.Duration) {
 				i.reconcileNodes(i.now(), nil)
 			})
 		}
-		i.runAt(start+definition.At, func() {
+		startsByTime[definition.At] = append(startsByTime[definition.At], func() {
 			changeRollbackCounts(candidates, -1)
 			i.startScheduledFault(index, definition)
+		})
+	}
+	for at, starts := range startsByTime {
+		i.runAt(start+at, func() {
+			for _, startFault := range starts {
+				startFault()
+			}
 		})
 	}
 }
