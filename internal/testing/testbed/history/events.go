@@ -79,8 +79,8 @@ type Usage struct {
 	IsMeasured bool
 	// Elapsed is the length of the period.
 	Elapsed, CPUTime time.Duration
-	// AllowedCPUTime is Elapsed, times the node's CPU limit if it has one.
-	AllowedCPUTime time.Duration
+	// CPUBusyTime is CPUTime, divided by the node's CPU limit if it has one.
+	CPUBusyTime time.Duration
 	// WakeupDelay is how late the timer that ended the period fired, or 0 if no timer did.
 	WakeupDelay time.Duration
 	// SentBytes holds all bytes sent, with their IP and UDP headers, by purpose.

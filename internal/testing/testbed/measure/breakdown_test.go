@@ -19,7 +19,7 @@ network: {rtt: 40ms, jitter: 10ms, fades: {mean_interval: 1m, max: 300ms}}}`))
 	r := newTestRun()
 	for node, busyTime := range map[string]time.Duration{"a": 1, "b": 4, "c": 2} {
 		r.record(0, node, &NodeAdded{})
-		r.record(0, node, &history.Usage{IsMeasured: true, Elapsed: 10, AllowedCPUTime: 5, CPUTime: busyTime, DownlinkTime: busyTime, SyncTime: 10 - busyTime})
+		r.record(0, node, &history.Usage{IsMeasured: true, Elapsed: 10, CPUBusyTime: 2 * busyTime, DownlinkTime: busyTime, SyncTime: 10 - busyTime})
 	}
 	r.disconnect(1000, true, "a", "d")
 	r.acquire(1500, sinkTask, "e", 2)
@@ -37,7 +37,7 @@ network: {rtt: 40ms, jitter: 10ms, fades: {mean_interval: 1m, max: 300ms}}}`))
 		{Name: "disk", Median: 0.8, Busiest: 0.9, BusiestNode: "a"},
 	}, breakdown.Resources)
 	require.Equal(t, []report.SlowCause{{Cause: "unfinished after notify", Count: 1, MaxMS: 59_000}, {Cause: "fence", Count: 1, MaxMS: 2700}}, breakdown.SlowestCauses)
-	require.Contains(t, breakdown.FormatMarkdown(), "| fence | 2500 | 2500 | 2500 | 2500 | 325 | 2000 | 2000 |")
+	require.Contains(t, breakdown.FormatMarkdown(), "| fence | 1 | 2500 | 2500 | 2500 | 2500 | 325 | 2000 | 2000 |")
 	require.Equal(t, 412.0, breakdown.Phases[len(phases)-1].LimitMS)
 	require.Contains(t, breakdown.SlowestResult, "during: disconnect")
 }

@@ -88,7 +88,7 @@ func (t *resourceTracker) addUsage(node string, usage *history.Usage) {
 		link.PeakRSSBytes = max(link.PeakRSSBytes, usage.PeakRSSBytes)
 		sum := t.times[node]
 		t.times[node] = history.Usage{
-			Elapsed: sum.Elapsed + usage.Elapsed, CPUTime: sum.CPUTime + usage.CPUTime, AllowedCPUTime: sum.AllowedCPUTime + usage.AllowedCPUTime,
+			Elapsed: sum.Elapsed + usage.Elapsed, CPUBusyTime: sum.CPUBusyTime + usage.CPUBusyTime,
 			UplinkTime: sum.UplinkTime + usage.UplinkTime, DownlinkTime: sum.DownlinkTime + usage.DownlinkTime, SyncTime: sum.SyncTime + usage.SyncTime,
 		}
 		if usage.WakeupDelay > 0 {
@@ -111,7 +111,7 @@ func (t *resourceTracker) finish(result *report.Report) {
 	result.TimeBreakdown.WakeupDelay = t.wakeupDelays.Summarize()
 	for node, link := range t.links {
 		sum := t.times[node]
-		link.CPUUse = computeRatio(int64(sum.CPUTime), int64(sum.AllowedCPUTime))
+		link.CPUUse = computeRatio(int64(sum.CPUBusyTime), int64(sum.Elapsed))
 		link.LinkUse = computeRatio(int64(max(sum.UplinkTime, sum.DownlinkTime)), int64(sum.Elapsed))
 		link.DiskUse = computeRatio(int64(sum.SyncTime), int64(sum.Elapsed))
 		result.Radio.ByNode = append(result.Radio.ByNode, *link)

@@ -45,10 +45,10 @@ type SlowCause struct {
 func (b *TimeBreakdown) FormatMarkdown() string {
 	var text strings.Builder
 	if len(b.SlowestCauses) > 0 {
-		text.WriteString("| Failover phase | Ends at p50, ms | p90 | p99 | Max | Limit | Lasts p50 | p99 |\n| --- | --- | --- | --- | --- | --- | --- | --- |\n")
+		text.WriteString("| Failover phase | Samples | Ends at p50, ms | p90 | p99 | Max | Limit | Lasts p50 | p99 |\n| --- | --- | --- | --- | --- | --- | --- | --- | --- |\n")
 		for _, phase := range b.Phases {
-			fmt.Fprintf(&text, "| %s | %.0f | %.0f | %.0f | %.0f | %.0f | %.0f | %.0f |\n",
-				phase.Name, phase.End.P50, phase.End.P90, phase.End.P99, phase.End.Max, phase.LimitMS, phase.Duration.P50, phase.Duration.P99)
+			fmt.Fprintf(&text, "| %s | %d | %.0f | %.0f | %.0f | %.0f | %.0f | %.0f | %.0f |\n",
+				phase.Name, phase.End.Count, phase.End.P50, phase.End.P90, phase.End.P99, phase.End.Max, phase.LimitMS, phase.Duration.P50, phase.Duration.P99)
 		}
 		text.WriteString("\n| Slowest failovers: most time in | Count | Reassigned | Near other faults | Max, ms |\n| --- | --- | --- | --- | --- |\n")
 		for _, cause := range b.SlowestCauses {
