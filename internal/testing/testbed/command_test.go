@@ -30,8 +30,9 @@ func skipIfShort(t *testing.T) {
 	}
 }
 
-// runScenario requires a run without violations, and returns its report. Its callers must not run in parallel: with the
-// race detector they would use most of 8 cores, and faults that start late fail the checks of their effects.
+// runScenario requires a run without violations, and returns its report. Only callers with a few nodes may run in
+// parallel: with the race detector the others would use most of 8 cores, and faults that start late fail the
+// checks of their effects.
 func runScenario(t *testing.T, arguments ...string) (result report.Report) {
 	directory := t.TempDir()
 	var summary bytes.Buffer

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -13,7 +14,7 @@ type sharedHop struct {
 	// endTime is when the queue will be empty.
 	endTime                                                    atomic.Int64
 	airtime, droppedAirtime, byteCount, accessCount, dropCount atomic.Int64
-	// shareBits holds the float64 fraction of the hop that the users of this Mesh may use. Zero means all of it.
+	// shareBits holds Allocation.Share as a float64. Zero means the whole hop.
 	shareBits atomic.Uint64
 	// A link that isDown loses every packet. Routes leave out a link that isAvoided.
 	isDown, isAvoided atomic.Bool
@@ -114,6 +115,21 @@ func (m *Mesh) measureDistances(origin int, isUsable func(*sharedHop) bool) []in
 	return distances
 }
 
+func (h *sharedHop) getShare() float64 { return cmp.Or(math.Float64frombits(h.shareBits.Load()), 1) }
+
+// computeBacklog returns the airtime in a queue that drains at the rate share, and is empty at endTime.
+func computeBacklog(endTime int64, share float64, now time.Duration) time.Duration {
+	return time.Duration(float64(max(0, endTime-int64(now))) * share)
+}
+
+func computeEndTime(backlog time.Duration, share float64, now time.Duration) int64 {
+	return int64(now) + int64(float64(backlog)/share)
+}
+
+func (h *sharedHop) readBacklog(now time.Duration) time.Duration {
+	return computeBacklog(h.endTime.Load(), h.getShare(), now)
+}
+
 // enqueue returns the time until the packet has left the hop.
 func (h *sharedHop) enqueue(description *Hop, now time.Duration, size int, needsAccess bool) (delay time.Duration, ok bool) {
 	var nanoseconds float64
@@ -123,22 +139,19 @@ func (h *sharedHop) enqueue(description *Hop, now time.Duration, size int, needs
 	if needsAccess {
 		nanoseconds += float64(description.AccessTime)
 	}
-	nanoseconds /= description.ChannelCount
-	airtime, serviceTime := int64(math.Round(nanoseconds)), nanoseconds
-	if shareBits := h.shareBits.Load(); shareBits != 0 {
-		serviceTime /= math.Float64frombits(shareBits)
-	}
+	airtime := time.Duration(math.Round(nanoseconds / description.ChannelCount))
 	for ok := false; !ok; {
-		previousEnd := h.endTime.Load()
-		if previousEnd-int64(now) > int64(MaxQueueDelay) {
+		previousEnd, share := h.endTime.Load(), h.getShare()
+		backlog := computeBacklog(previousEnd, share, now)
+		if backlog > MaxQueueDelay {
 			h.dropCount.Add(1)
-			h.droppedAirtime.Add(airtime)
+			h.droppedAirtime.Add(int64(airtime))
 			return MaxQueueDelay, false
 		}
-		delay = max(0, time.Duration(previousEnd)-now) + time.Duration(math.Round(serviceTime))
-		ok = h.endTime.CompareAndSwap(previousEnd, int64(now+delay))
+		delay = backlog + airtime
+		ok = h.endTime.CompareAndSwap(previousEnd, computeEndTime(delay, share, now))
 	}
-	h.airtime.Add(airtime)
+	h.airtime.Add(int64(airtime))
 	h.byteCount.Add(int64(size))
 	if needsAccess {
 		h.accessCount.Add(1)

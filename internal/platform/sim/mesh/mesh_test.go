@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -71,11 +72,11 @@ func TestRoutesAvoidACutLinkOnlyAfterConvergence(t *testing.T) {
 	require.Equal(t, []int{0, 11}, []int{m.FindComponent(6), m.FindComponent(11)})
 }
 
-// simulateMachines offers Poisson traffic to one link from machines with unequal loads, and returns the mean queue delay
-// and the utilization.
-func simulateMachines(machineCount int, load float64) (meanDelay time.Duration, utilization float64) {
-	const duration, period, airtime = 20 * time.Second, 100 * time.Millisecond, 100 * time.Microsecond
-	config := Config{CellCount: 1, ColumnCount: 1, Cell: Hop{BitsPerSecond: 80e6, ChannelCount: 1}}
+// simulateMachines offers bursts of packets to one hop from machines with unequal loads.
+func simulateMachines(machineCount int, load float64) (meanDelay time.Duration, utilization, dropRatio float64) {
+	const duration, period, airtime, meanBurstLength = time.Minute, 100 * time.Millisecond, 500 * time.Microsecond, 3
+	burstLengths := append(slices.Repeat([]int{1, 3}, 19), 41)
+	config := Config{CellCount: 1, ColumnCount: 1, Cell: Hop{BitsPerSecond: 16e6, ChannelCount: 1}}
 	random, totals := rand.New(rand.NewPCG(1, 2)), make([]Usage, machineCount)
 	var meshes []*Mesh
 	var routes []*Route
@@ -83,30 +84,39 @@ func simulateMachines(machineCount int, load float64) (meanDelay time.Duration, 
 		meshes = append(meshes, New(config))
 		routes = append(routes, meshes[len(meshes)-1].NewRouter().FindRoute(0, 0, 0))
 	}
-	var now, totalDelay, arrivedCount time.Duration
+	var now, totalDelay time.Duration
+	var sentCount, arrivedCount float64
 	for periodEnd := period; periodEnd <= duration; periodEnd += period {
-		for ; now < periodEnd; now += time.Duration(random.ExpFloat64() * float64(airtime) / load) {
-			if delay, hasArrived := routes[min(random.IntN(machineCount), random.IntN(machineCount))].TransmitPacket(now, testPacketBytes, false); hasArrived {
-				totalDelay, arrivedCount = totalDelay+delay, arrivedCount+1
+		for ; now < periodEnd; now += time.Duration(random.ExpFloat64() * float64(meanBurstLength*airtime) / load) {
+			route := routes[int(min(random.Float64(), random.Float64())*float64(machineCount))]
+			for range burstLengths[random.IntN(len(burstLengths))] {
+				sentCount++
+				if delay, hasArrived := route.TransmitPacket(now, testPacketBytes, false); hasArrived {
+					totalDelay, arrivedCount = totalDelay+delay, arrivedCount+1
+				}
 			}
 		}
-		usages := make([]Usage, machineCount)
+		samples := make([]Sample, machineCount)
 		for index, m := range meshes {
-			usages[index], totals[index] = m.ReadUsage().Subtract(totals[index]), m.ReadUsage()
+			samples[index] = m.ReadSample(periodEnd)
+			samples[index].Usage, totals[index] = samples[index].Usage.Subtract(totals[index]), samples[index].Usage
 		}
-		for index, shares := range ComputeShares(usages, period) {
-			meshes[index].SetShares(shares)
+		for index, allocations := range AllocateHops(samples, period) {
+			meshes[index].SetAllocations(allocations, periodEnd)
 		}
 	}
-	return totalDelay / arrivedCount, float64(arrivedCount*airtime) / float64(duration)
+	return totalDelay / time.Duration(arrivedCount), arrivedCount * float64(airtime) / float64(duration), 1 - arrivedCount/sentCount
 }
 
-func TestSharesOfSeveralMachinesActLikeOneQueue(t *testing.T) {
+func TestAllocationsOfSeveralMachinesActLikeOneQueue(t *testing.T) {
 	t.Parallel()
-	for _, load := range []float64{0.3, 0.8, 1.5, 4} {
-		expectedDelay, expectedUtilization := simulateMachines(1, load)
-		delay, utilization := simulateMachines(4, load)
-		require.InEpsilon(t, expectedUtilization, utilization, 0.04, "load %v", load)
-		require.InDelta(t, expectedDelay, delay, float64(expectedDelay/10+500*time.Microsecond), "load %v", load)
+	for _, load := range []float64{0.4, 0.7, 0.9, 1.1, 2} {
+		expectedDelay, expectedUtilization, expectedDropRatio := simulateMachines(1, load)
+		for _, machineCount := range []int{3, 10} {
+			delay, utilization, dropRatio := simulateMachines(machineCount, load)
+			require.InDelta(t, expectedUtilization, utilization, 0.05, "load %v on %d machines", load, machineCount)
+			require.InDelta(t, expectedDropRatio, dropRatio, 0.01+expectedDropRatio/2, "load %v on %d machines", load, machineCount)
+			require.InDelta(t, expectedDelay, delay, float64(15*time.Millisecond), "load %v on %d machines", load, machineCount)
+		}
 	}
 }

@@ -108,7 +108,7 @@ func (r *Route) TransmitPacket(now time.Duration, size int, needsAccess bool) (q
 func (r *Route) PredictQueueDelay(now time.Duration) (queueDelay time.Duration, hasRoom bool) {
 	hasRoom = true
 	for _, hop := range r.hops {
-		delay := max(0, time.Duration(hop.state.endTime.Load())-now)
+		delay := hop.state.readBacklog(now)
 		queueDelay, hasRoom = queueDelay+delay, hasRoom && delay <= MaxQueueDelay
 	}
 	return queueDelay, hasRoom

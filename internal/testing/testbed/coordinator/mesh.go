@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"slices"
 	"time"
 
 	"furrow.example/furrow/internal/platform/sim/mesh"
@@ -73,25 +72,24 @@ func (f *fleet) isBackhaulIntact() bool { return len(f.downLinks) == 0 && len(f.
 func (s *session) shareMesh() error {
 	totals, readAt := make([]mesh.Usage, len(s.machines)), s.now()
 	for ticks := time.Tick(shareInterval); ; <-ticks {
-		previousTotals, usages := slices.Clone(totals), make([]mesh.Usage, len(s.machines))
-		clear(totals)
-		err := s.forEachMachine(func(m *machine) error { return m.call(s.ctx, "ReadMeshUsage", worker.Empty{}, &totals[m.index]) })
+		samples := make([]mesh.Sample, len(s.machines))
+		err := s.forEachMachine(func(m *machine) error { return m.call(s.ctx, "ReadMeshSample", worker.Empty{}, &samples[m.index]) })
 		if err != nil {
 			return err
 		}
 		now := s.now()
 		used := &measure.MeshUsed{CellCount: s.mesh.CellCount, Elapsed: now - readAt}
-		for index, total := range totals {
-			usages[index] = total.Subtract(previousTotals[index])
-			used.Usage = used.Usage.Add(usages[index])
+		for index, sample := range samples {
+			samples[index].Usage, totals[index] = sample.Usage.Subtract(totals[index]), sample.Usage
+			used.Usage = used.Usage.Add(samples[index].Usage)
 		}
 		readAt = now
 		s.loop.Post(func() { s.recordEvent(now, "", used) })
 		if len(s.machines) == 1 {
 			continue
 		}
-		shares := mesh.ComputeShares(usages, used.Elapsed)
-		if err := s.forEachMachine(func(m *machine) error { return m.call(s.ctx, "SetMeshShares", shares[m.index], nil) }); err != nil {
+		allocations := mesh.AllocateHops(samples, used.Elapsed)
+		if err := s.forEachMachine(func(m *machine) error { return m.call(s.ctx, "SetMeshAllocations", allocations[m.index], nil) }); err != nil {
 			return err
 		}
 	}

@@ -41,7 +41,9 @@ func (t *timelineTracker) observe(record checker.Record) {
 	case *checker.Delivered:
 		t.latencies.Add(t.now - event.Message.ScheduledAt)
 	case *history.Usage:
-		t.current.SentPackets += event.SentPackets
+		if record.Node != "" { // Clients report only at both ends of the measured period.
+			t.current.SentPackets += event.SentPackets
+		}
 		t.current.DiskBytes = max(t.current.DiskBytes, event.DiskBytes)
 		t.current.RSSBytes = max(t.current.RSSBytes, event.RSSBytes)
 	case *MeshUsed:

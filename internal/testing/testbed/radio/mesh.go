@@ -64,6 +64,9 @@ func MapMesh(config mesh.Config, file *os.File) (*Mesh, error) {
 	return newMeshInMemory(config, memory), nil
 }
 
+// ConvertToMeshTime returns instant on the clock of the queues, which all processes of a machine share.
+func ConvertToMeshTime(instant time.Time) time.Duration { return time.Duration(instant.UnixNano()) }
+
 func hashAddress(address netip.AddrPort) uint64 {
 	var encoded [18]byte
 	*(*[16]byte)(encoded[:]), encoded[16], encoded[17] = address.Addr().As16(), byte(address.Port()>>8), byte(address.Port())
@@ -115,8 +118,7 @@ func (r *Radio) JoinMesh(shared *Mesh) {
 	}
 }
 
-// transmitPacket adds the route to sent, and reports whether the packet passes all its hops. now is on a clock that all
-// processes share.
+// transmitPacket adds the route to sent, and reports whether the packet passes all its hops.
 func (a *meshAccess) transmitPacket(sent *header, destination netip.AddrPort, size int, now time.Duration) bool {
 	hash := hashAddress(destination)
 	_, content := a.directory.findSlot(hash)

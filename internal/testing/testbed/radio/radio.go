@@ -162,7 +162,7 @@ func (r *Radio) transmitPacket(payloadSize int, destination netip.AddrPort) (sen
 		loss:          r.conditions.Loss,
 		payloadBytes:  payloadSize,
 	}
-	if r.mesh != nil && !r.mesh.transmitPacket(&sent, destination, size, time.Duration(wallTime.UnixNano())) {
+	if r.mesh != nil && !r.mesh.transmitPacket(&sent, destination, size, ConvertToMeshTime(wallTime)) {
 		r.stats.DroppedPackets++
 		return header{}, false
 	}

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"errors"
+	"time"
 
 	"furrow.example/furrow/internal/platform/sim/mesh"
 	"furrow.example/furrow/internal/testing/testbed/radio"
@@ -36,14 +37,14 @@ func (s *Service) ChangeMesh(change MeshChange, _ *Empty) error {
 	return change.Apply(s.load.dialer.Mesh)
 }
 
-// SetMeshShares limits this machine to a fraction of each hop.
-func (s *Service) SetMeshShares(shares []float64, _ *Empty) error {
-	s.load.dialer.Mesh.SetShares(shares)
+// SetMeshAllocations gives this machine its part of each hop.
+func (s *Service) SetMeshAllocations(allocations []mesh.Allocation, _ *Empty) error {
+	s.load.dialer.Mesh.SetAllocations(allocations, radio.ConvertToMeshTime(time.Now()))
 	return nil
 }
 
-// ReadMeshUsage returns the totals of this machine's radios.
-func (s *Service) ReadMeshUsage(_ Empty, usage *mesh.Usage) error {
-	*usage = s.load.dialer.Mesh.ReadUsage()
+// ReadMeshSample returns the totals of this machine's radios, and its queues.
+func (s *Service) ReadMeshSample(_ Empty, sample *mesh.Sample) error {
+	*sample = s.load.dialer.Mesh.ReadSample(radio.ConvertToMeshTime(time.Now()))
 	return nil
 }
