@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/checker"
+	"furrow.example/furrow/internal/testing/testbed/history"
 	"furrow.example/furrow/internal/testing/testbed/nodeproc"
 	"furrow.example/furrow/internal/testing/testbed/radio"
 	"furrow.example/furrow/internal/testing/testbed/scenario"
@@ -59,4 +61,16 @@ func TestQuorumFollowsTheFaultLog(t *testing.T) {
 	require.Nil(t, f.findDestroyedQuorum())
 	f.byName["c"].alteredInConfig = f.voters.ConfigEpoch
 	require.Equal(t, []string{"a", "c"}, f.findDestroyedQuorum().Nodes)
+}
+
+func TestTaskRunsOnALaterOwnerOfTheSameEpoch(t *testing.T) {
+	t.Parallel()
+	f, definition := newTestFleet(t, "select: {random: 1}, action: disconnect")
+	task := f.tasks.Get(f.plan.Topology.ListAllTasks()[0])
+	status := &history.Status{Tasks: []history.TaskStatus{{Task: "0.0.0", Epoch: 1, State: "running"}}}
+	f.addFault(definition, "a")
+	f.observe(checker.Record{Time: f.now(), Node: "e", Event: status})
+	require.True(t, f.isTaskRunning(task))
+	f.addFault(definition, "e")
+	require.False(t, f.isTaskRunning(task))
 }

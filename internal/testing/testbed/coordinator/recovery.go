@@ -20,7 +20,7 @@ func (f *fleet) isCurrent(n *node, reportedAt time.Duration) bool {
 }
 
 func (f *fleet) hasTaskState(task *measure.Task, state string) bool {
-	return task.Status.State == state && f.isCurrent(f.byName[task.Owner], task.ReportedAt)
+	return task.Status.State == state && f.isCurrent(f.byName[task.Reporter], task.ReportedAt)
 }
 
 func (f *fleet) isTaskRunning(task *measure.Task) bool {

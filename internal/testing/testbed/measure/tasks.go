@@ -23,6 +23,8 @@ type Task struct {
 	// Status is the latest report of the owner, made at ReportedAt.
 	Status     history.TaskStatus
 	ReportedAt time.Duration
+	// Reporter made that report. It is not Owner if several nodes have taken the task over in the same epoch.
+	Reporter string
 	// WasRunningAt is the time of the latest report, of any owner, that the task runs.
 	WasRunningAt time.Duration
 	// runningEpoch is the epoch of that report. plannedEpoch is the highest epoch whose assignment was planned.
@@ -102,7 +104,7 @@ func (t *TaskTable) Observe(record checker.Record) {
 		for _, status := range event.Tasks {
 			if id, found := t.resolveID(status.Task, status.Pipeline); found && status.Epoch >= t.tasks[id].Epoch {
 				t.setOwner(id, record.Node, status.Epoch)
-				t.tasks[id].Status, t.tasks[id].ReportedAt = status, record.Time
+				t.tasks[id].Status, t.tasks[id].ReportedAt, t.tasks[id].Reporter = status, record.Time, record.Node
 				if status.State == runner.StateRunning {
 					t.tasks[id].WasRunningAt, t.tasks[id].runningEpoch = record.Time, status.Epoch
 				}
