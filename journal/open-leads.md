@@ -9,8 +9,6 @@
 
 ## Hang
 
-- With `--skip-start-check`, an update from one model of 29 MiB to another on three disks of 128 MiB left its task `failed` with `BACKPRESSURE` (one run, watched for a minute).
-  The old chunks are released only once the new code runs, so that probably lasts until the update is reverted.
 - A full node evicts no complete artifact that is unused. On disks of 128 MiB, the fourth model of 16 or 20 MiB within ten minutes was refused, even after the deletion of
   its predecessors' pipelines. The error advises a higher `disk-limit`, and not to wait.
 - Placement ignores the artifacts of other stages. A task that does not fit beside them must fail to start before it moves, and tries only eight nodes.

@@ -65,7 +65,7 @@ func New(config Config) (*Cache, error) {
 // PrepareDirectory returns a directory with the content of the artifact, which the cache keeps at least until ctx ends.
 // If any of its files has been deleted or changed, it returns a new one.
 func (c *Cache) PrepareDirectory(ctx context.Context, hash string) (string, error) {
-	return c.useEntry(ctx, hash, func(target *entry) error { return c.unpackEntry(ctx, target) })
+	return c.useEntry(ctx, hash, func(target *entry) error { return c.unpackEntry(ctx, hash, target) })
 }
 
 func (c *Cache) useEntry(ctx context.Context, key string, fill func(*entry) error) (string, error) {

@@ -17,7 +17,8 @@ import (
 )
 
 // PrepareWorkingDirectory is PrepareDirectory for the artifacts of a stage, each at its mount. The files are hard links to
-// those of the single artifacts, so that an update unpacks only the artifacts that it changes.
+// those of the single artifacts, so that an update unpacks only the artifacts that it changes. They are read-only, because other
+// stages may have the same files.
 func (c *Cache) PrepareWorkingDirectory(ctx context.Context, artifacts []*furrowv1.ArtifactSpec) (string, error) {
 	if len(artifacts) == 1 && artifacts[0].GetMount() == spec.TopMount {
 		return c.PrepareDirectory(ctx, artifacts[0].GetHash())
@@ -39,7 +40,8 @@ func (c *Cache) combineArtifacts(ctx context.Context, artifacts []*furrowv1.Arti
 	group, ctx := errgroup.WithContext(ctx)
 	for index, artifact := range artifacts {
 		group.Go(func() (err error) {
-			parts[index], _, err = c.acquirePreparedEntry(artifact.GetHash(), func(part *entry) error { return c.unpackEntry(ctx, part) })
+			hash := artifact.GetHash() // That alone is the key of PrepareDirectory, whose files are writable.
+			parts[index], _, err = c.acquirePreparedEntry("linked "+hash, func(part *entry) error { return c.unpackEntry(ctx, hash, part) })
 			return err
 		})
 	}
@@ -87,7 +89,9 @@ func linkFile(source, destination string) error {
 	case info.IsDir():
 		err = ensureDirectory(destination)
 	case info.Mode().IsRegular():
-		err = os.Link(source, destination)
+		if err = os.Chmod(source, info.Mode()&^0o222); err == nil {
+			err = os.Link(source, destination)
+		}
 	default:
 		var target string
 		if target, err = os.Readlink(source); err == nil {

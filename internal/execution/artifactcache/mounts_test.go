@@ -81,6 +81,7 @@ func TestUpdateSharesOnlyTheUnmodifiedFilesOfUnchangedArtifacts(t *testing.T) {
 	first, err := c.PrepareWorkingDirectory(t.Context(), artifacts)
 	require.NoError(t, err)
 	requireContent(t, "program", first+"/env/bin/tool")
+	require.NoError(t, os.Chmod(first+"/lib/labels", 0o600))
 	require.NoError(t, os.WriteFile(first+"/lib/labels", []byte("changed"), 0o600))
 
 	artifacts[0] = c.addArtifact("lib/main.py", "second", ".", ".")
@@ -139,6 +140,7 @@ func TestChangedFileIsUnpackedAgainAtTheNextStart(t *testing.T) {
 			directory, err := c.PrepareWorkingDirectory(t.Context(), artifacts)
 			require.NoError(t, err)
 			requireContent(t, "values", filepath.Join(directory, name))
+			require.NoError(t, os.Chmod(filepath.Join(directory, name), 0o600))
 			require.NoError(t, change(filepath.Join(directory, name)))
 		}
 		directory, err := c.PrepareWorkingDirectory(t.Context(), artifacts)
@@ -159,6 +161,7 @@ func TestWriteOfOneStageDoesNotReachAStageWithOtherArtifacts(t *testing.T) {
 		require.NoError(t, err)
 		directories[program] = directory
 	}
+	require.NoError(t, os.Chmod(directories["writer"]+"/table", 0o600)) // Root does not need this.
 	require.NoError(t, os.WriteFile(directories["writer"]+"/table", []byte("changed"), 0o600))
 	content, err := os.ReadFile(directories["reader"] + "/table")
 	require.NoError(t, err)

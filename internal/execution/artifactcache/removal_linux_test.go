@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
 // dropCapabilities makes file modes apply to the calling goroutine, even as root. Its thread ends with it.
@@ -33,4 +35,20 @@ func TestReadOnlyDirectoriesOfATaskAreRemoved(t *testing.T) {
 	info, err := os.Stat(linkedDirectory)
 	require.NoError(t, err)
 	require.EqualValues(t, 0o500, info.Mode().Perm())
+}
+
+func TestOnlyFilesThatOtherStagesMayShareAreReadOnly(t *testing.T) {
+	t.Parallel()
+	dropCapabilities(t)
+	c := newTreeCache(t)
+	table := c.addArtifact("table", "values", "table", ".")
+	single, err := c.PrepareWorkingDirectory(t.Context(), []*furrowv1.ArtifactSpec{table})
+	require.NoError(t, err)
+	combined, err := c.PrepareWorkingDirectory(t.Context(), []*furrowv1.ArtifactSpec{c.addArtifact("main.py", "code", ".", "."), table})
+	require.NoError(t, err)
+
+	require.ErrorIs(t, os.WriteFile(combined+"/table", []byte("changed"), 0o600), os.ErrPermission)
+	require.NoError(t, os.WriteFile(combined+"/scratch", nil, 0o600))
+	require.NoError(t, os.WriteFile(single+"/table", []byte("changed"), 0o600))
+	requireContent(t, "values", combined+"/table")
 }

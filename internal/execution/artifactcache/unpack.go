@@ -12,14 +12,14 @@ import (
 // prefixLength is the number of a hash's digits in names and errors.
 const prefixLength = 12
 
-// unpackEntry fills the entry of one artifact, whose key is its hash.
-func (c *Cache) unpackEntry(ctx context.Context, target *entry) (err error) {
-	prefix := target.key[:prefixLength]
-	if root, isTree := chunktree.ParseID(target.key); isTree {
+// unpackEntry fills the entry of one artifact.
+func (c *Cache) unpackEntry(ctx context.Context, hash string, target *entry) (err error) {
+	prefix := hash[:prefixLength]
+	if root, isTree := chunktree.ParseID(hash); isTree {
 		prefix = hex.EncodeToString(root[:prefixLength/2])
 		err = c.unpackTree(ctx, root, prefix, target)
 	} else {
-		err = c.unpackArchive(ctx, target.key, prefix, target)
+		err = c.unpackArchive(ctx, hash, prefix, target)
 	}
 	if err != nil {
 		return fmt.Errorf("unpack artifact %s: %w", prefix, err)
