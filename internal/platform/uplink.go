@@ -9,6 +9,9 @@ const usualUplinkBacklog = 200 * time.Millisecond
 type Uplink struct {
 	// BytesPerSecond is the estimated capacity. It is positive: a link that has never limited the node is assumed to be fast.
 	BytesPerSecond int64
+	// MaxBytesPerSecond is at least BytesPerSecond, and is not lowered by a long round trip alone. Whatever limits the
+	// node's own traffic is sized by it, because BytesPerSecond only grows with that traffic.
+	MaxBytesPerSecond int64
 	// Backlog is how long the link needs for the unsent ClassUrgent and ClassData messages to peers that acknowledge.
 	Backlog time.Duration
 }

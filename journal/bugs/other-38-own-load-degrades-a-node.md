@@ -10,4 +10,9 @@ fade timeout of 873 ms. With fades of 1 to 3 s and one power loss, the failover 
 
 **Sketch of a fix.** Report the transfer rate with the loss, and let a peer vote only if it has carried several times as much.
 
+**That sketch is not enough.** In the test, none of the 39 reports has packet loss (at most 17% of the heartbeats are lost), and the saturated nodes report about
+50 kB/s. Idle peers vote because they assume `minPeakRate`, 384 KiB/s, which they have never carried. `taskHistory` ends the moves only after two degraded
+owners, as in the symptom. The same assumption is what replaces a node with a slow link in a lightly loaded fleet, so it cannot simply be removed: a peer needs a
+measurement of its own link, such as a short burst before it votes.
+
 **Test.** `TestLargeMessagesOnEqualNarrowLinksDegradeNoNode` is the expected failure.

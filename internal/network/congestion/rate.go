@@ -2,6 +2,9 @@ package congestion
 
 import "time"
 
+// maxBoundRoundTripTime is short enough that initialWindow amounts to the rate of a fast link, which is above 1 MiB/s.
+const maxBoundRoundTripTime = 100 * time.Millisecond
+
 // EstimateRate returns the capacity in bytes per second. Unless the uplink has overflowed or is full, it is that of the
 // window on paths of roundTripTime.
 func (u *Uplink) EstimateRate(now time.Time, roundTripTime time.Duration) int64 {
@@ -10,6 +13,12 @@ func (u *Uplink) EstimateRate(now time.Time, roundTripTime time.Duration) int64 
 		rate = min(rate, max(u.capacity.peakRate, minWindow))
 	}
 	return int64(rate)
+}
+
+// EstimateRateBound is EstimateRate without the effect of distance. A window divided by a long roundTripTime is a low rate
+// even on a fast link, and a sender that limited itself to that rate would never make the window grow.
+func (u *Uplink) EstimateRateBound(now time.Time, roundTripTime time.Duration) int64 {
+	return u.EstimateRate(now, min(roundTripTime, maxBoundRoundTripTime))
 }
 
 // AttributeToUplink returns the part of unsentBytes that waits for the uplink. The rest waits for the peer's slower link.

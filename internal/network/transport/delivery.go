@@ -10,7 +10,11 @@ import (
 func (t *Transport) MeasureUplink() platform.Uplink {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	uplink, unsentBytes := platform.Uplink{BytesPerSecond: t.estimateRate(time.Now())}, 0
+	now, roundTripTime, unsentBytes := time.Now(), t.estimateTypicalRTT(), 0
+	uplink := platform.Uplink{
+		BytesPerSecond:    t.scheduler.uplink.EstimateRate(now, roundTripTime),
+		MaxBytesPerSecond: t.scheduler.uplink.EstimateRateBound(now, roundTripTime),
+	}
 	for _, p := range t.scheduler.activePeers {
 		if p.path.IsStalled() || p.flight.isPaused || len(p.sessions) == 0 {
 			continue

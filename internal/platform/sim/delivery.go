@@ -13,9 +13,10 @@ const unlimitedBytesPerSecond = 20e6 / 8
 func (n *network) MeasureUplink() platform.Uplink {
 	if !n.world.Link.HasTransport {
 		rate := cmp.Or(n.process.host.getBytesPerSecond(), unlimitedBytesPerSecond)
-		return platform.Uplink{BytesPerSecond: rate, Backlog: max(n.process.host.ReportedBacklog, n.dataEndTime-n.world.now)}
+		return platform.Uplink{BytesPerSecond: rate, MaxBytesPerSecond: rate, Backlog: max(n.process.host.ReportedBacklog, n.dataEndTime-n.world.now)}
 	}
-	uplink, unsentBytes := platform.Uplink{BytesPerSecond: n.uplink.EstimateRate(n.world.getControllerTime(), n.estimateTypicalRTT())}, 0
+	now, roundTripTime, unsentBytes := n.world.getControllerTime(), n.estimateTypicalRTT(), 0
+	uplink := platform.Uplink{BytesPerSecond: n.uplink.EstimateRate(now, roundTripTime), MaxBytesPerSecond: n.uplink.EstimateRateBound(now, roundTripTime)}
 	for _, class := range []platform.Class{platform.ClassUrgent, platform.ClassData} {
 		for _, p := range n.waitingPeers[class] {
 			if !p.window.IsStalled() && !p.isPaused && p.hasSession() {

@@ -39,6 +39,6 @@ func TestLongRoundTripKeepsTheWindowsOfAFastLink(t *testing.T) {
 	c.publish(20, 40<<10)
 	c.requireDelivery()
 	uplink := c.Node(c.getOwner(c.source)).Env.Network.MeasureUplink()
-	t.Logf("the owner estimates %d bytes per second", uplink.BytesPerSecond)
-	knownbug.ExpectFailure(t, "OTHER-37", flowcontrol.ScaleToLink(flowcontrol.NodeWindowBytes, uplink.BytesPerSecond) == flowcontrol.NodeWindowBytes)
+	t.Logf("the owner estimates %+v", uplink)
+	require.EqualValues(t, flowcontrol.NodeWindowBytes, flowcontrol.ScaleToLink(flowcontrol.NodeWindowBytes, uplink.MaxBytesPerSecond))
 }

@@ -197,7 +197,7 @@ func (s *session) buildDelivery() *proxypb.Delivery {
 
 // computeDeliveryBytes keeps a delivery from delaying the replies of the logs behind it for seconds on a slow link.
 func (s *session) computeDeliveryBytes() uint64 {
-	return uint64(flowcontrol.ScaleToLink(deliveryBytes, s.outbox.proxy.env.Network.MeasureUplink().BytesPerSecond))
+	return uint64(flowcontrol.ScaleToLink(deliveryBytes, s.outbox.proxy.env.Network.MeasureUplink().MaxBytesPerSecond))
 }
 
 // takePart returns the next part of the feed's first message, and charges it to the credit.

@@ -43,7 +43,7 @@ func (l *Log) getBacklogWeight() int64 {
 // measureLinkRate returns the rate of the uplink in bytes per second. Each step asks, so it is measured once per round trip or so.
 func (s *Service) measureLinkRate() int64 {
 	if now := s.env.Clock.Now(); s.linkBytesPerSecond == 0 || now-s.linkRateTime >= replyMargin {
-		s.linkBytesPerSecond, s.linkRateTime = s.env.Network.MeasureUplink().BytesPerSecond, now
+		s.linkBytesPerSecond, s.linkRateTime = s.env.Network.MeasureUplink().MaxBytesPerSecond, now
 	}
 	return s.linkBytesPerSecond
 }
