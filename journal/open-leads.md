@@ -9,6 +9,9 @@
 
 ## Hang
 
+- In `mesh_faults`, degradations cause 100 to 200 moves in most runs. In one traced run (seed 803), all 18 came within 4 s of the roams, and 17 hit nodes that had not roamed.
+  The busiest cell and link were above 90% for one second each, and lags were 230 to 550 ms. So a short burst on a shared cell counts as lasting evidence; see also
+  [OTHER-38](bugs/other-38-own-load-degrades-a-node.md).
 - A full node evicts no complete artifact that is unused. On disks of 128 MiB, the fourth model of 16 or 20 MiB within ten minutes was refused, even after the deletion of
   its predecessors' pipelines. The error advises a higher `disk-limit`, and not to wait.
 - Placement ignores the artifacts of other stages. A task that does not fit beside them must fail to start before it moves, and tries only eight nodes.
