@@ -113,6 +113,7 @@ bug, named by its id where it has one. [Open leads](open-leads.md) are suspicion
 - [Artifacts as chunk trees](decisions/chunk-trees.md)
 - [Failures and duration of `make test`](decisions/continuous-integration.md)
 - [Design review](decisions/design-review.md)
+- [Earlier measurements](decisions/earlier-measurements.md)
 - [Fault scenarios after the fixes of protocol 3](decisions/fault-scenarios.md)
 - [Independent check of the promises](decisions/independent-check.md)
 - [Load experiments in the simulator](decisions/load-experiments.md)

@@ -130,3 +130,49 @@ One run each at `f5ecec1d`, on 12 cores, with seeds 26 and 2, which were not use
 
 On `scarce_cpu`, the phases end at these times, as p50 / p90 / last: suspicion 0.2 / 0.3 / 0.3 s, verdict 0.5 / 0.6 / 0.6 s, consensus 1.0 / 1.1 / 1.2 s, commit 1.4 / 1.8 / 2.2 s,
 delivery 1.5 / 1.9 / 2.2 s. Half of the 20 slowest spent most of their time in consensus, and nine in the first commit. On `disk_stalls`, messages wait for stalled disks.
+
+## After: three seeds
+
+Seeds 801, 802 and 803 on a 32-core VM that ran nothing else, with several scenarios at once on disjoint cores. [Performance](../../docs/performance.md#scarce-radios-and-cpus) has the targets.
+All runs of this table are of `653b3759` and passed. The first two seeds had 7 to 14% of steal time, and the third none.
+
+| | `narrowband`, 3 cores | `mesh_faults`, 12 | `scarce_cpu`, 8 | `disk_stalls`, 3 |
+| --- | --- | --- | --- | --- |
+| Delivery complete after the load, s | 2.1, 1.9, 1.5 | 0.7, 0.7, 0.9 | 0.6, 0.7, 0.6 | 1.0, 0.7, 0.6 |
+| Failover p50, s | 3.5, 3.2, 3.3 | 1.5, 1.4, 1.8 | 1.5, 1.7, 1.4 | No loss |
+| Failover p99, s | 8.1, 5.2, 12.9 | 5.3, 4.4, 3.7 | 4.0, 4.0, 24.3 | |
+| Unavailable tasks | 0 | 0 | 6, 0, 4 | 0 |
+| Latency p50, s | 1.4, 1.4, 1.4 | 0.80, 0.70, 0.76 | 0.71, 0.67, 0.61 | 0.84, 0.73, 0.72 |
+| Latency p99, s | 11.0, 7.9, 10.6 | 7.9, 6.9, 7.4 | 2.2, 2.3, 1.7 | 4.0, 3.3, 3.5 |
+| False failovers | 1, 0, 0 | 0, 1, 0 | 0 | 0 |
+| Moves for degradation | 5, 7, 15 | 118, 97, 200 | 12, 0, 0 | 8, 0, 6 |
+| Amplification | 20.6, 20.6, 23.1 | 4.6, 4.6, 4.7 | 8.3, 7.9, 8.4 | 3.8, 3.6, 3.8 |
+| Wait for a core, p99, ms | 10, 10, 2 | 20, 18, 5 | 118, 97, 48 with the limit's pauses | 17, 23, 4 |
+| *The rest is one seed* | 801 | 803 | 803 | 802 |
+| Packets per node and second | 122 | 534 | 334 | 756 |
+| Bytes: probes, retransmissions, handshakes; `log` | 5%, 6%, 5%; 26% | 2%, 3%, 0%; 55% | 4%, 5%, 3%; 39% | 1%, 2%, 0%; 67% |
+| CPU: median, busiest node | 4%, 5% of a core | 6%, 9% | **71%, 82% of the limit** | 7%, 11% |
+| Own link | 25%, 54% | 1%, 2% | 7%, 11% | 23%, 41% |
+| Cell; backhaul | | **60%, 67%; 51%, 76%** | | |
+| Disk: an fsync in progress | 51%, 76% | 50%, 67% | 65%, 82% | **73%, 85%** |
+| suspicion ends, s: p50 / p90 / last | 1.4 / 1.5 / 1.5 (44) | 0.2 / 0.2 / 0.3 (113) | 0.2 / 0.2 / 0.2 (76) | |
+| verdict | 2.1 / 2.4 / 2.4 (44) | 0.5 / 0.6 / 0.6 (100) | 0.5 / 0.6 / 0.6 (76) | |
+| consensus | 2.9 / 3.4 / 3.6 (37) | 1.3 / 1.7 / 2.3 (79) | 1.0 / 1.0 / 1.2 (63) | |
+| notify | 2.6 / 3.2 / 6.0 (44) | 1.0 / 1.3 / 2.1 (100) | 0.8 / 1.1 / 1.5 (76) | |
+| replay | 4.4 / 6.2 / 6.2 (9) | 1.5 / 2.1 / 4.1 (11) | 1.1 / 2.1 / 2.3 (35) | |
+| commit | 3.2 / 6.0 / 7.9 (44) | 1.7 / 2.2 / 4.6 (100) | 1.3 / 2.2 / 3.1 (76) | |
+| delivery | 3.5 / 6.1 / 8.1 (44) | 1.8 / 2.4 / 4.6 (144) | 1.4 / 2.5 / 24.3 (76) | |
+
+- **`mesh_faults` moves many tasks for degradation**, where the run above moved none. Seed 803 at `759ac599` moved 136, and logged `node degraded` 14 times, never for a disk.
+  Its cut had a `goodput_ratio` of 0.43 and a latency p50 of 2.55 s, and its lost zone a failover p99 of 3.1 s. The cause was not traced.
+- Also at `759ac599`: `scarce_cpu` passed with seed 803, but its figures were not kept. `disk_stalls` with seed 804 had a latency p99 of 3.3 s and 12 moves.
+- **`degraded_radio` has a worse latency p99 than the release**, which had 7.9, 9.7 and 9.1 s. `029a2222` had 35.0, 13.8 and 16.0 s, with a failover p99 of 4.4, 3.9 and 5.0 s.
+  `759ac599`, which keeps the windows of a fast link with a long round trip, had 8.7, 18.2 and 22.9 s. Medians are 4.0 to 4.4 s in all three, and the release had 10, 0 and 1 false failovers against 1, 0 and 0.
+
+## Traffic for sizing
+
+[Sizing the radio](../../docs/radio.md) comes from single runs of 60 s with seed 801: 18 nodes in 3 zones, and 12 chains of one or three stages, on the radios of `field_small` and `narrowband`.
+The cost of a message is the traffic of a loaded run less that of the same chains without input, divided by the messages, at `029a2222`. A further stage is half the difference between three stages and one.
+
+The testbed submits a pipeline each second, which is half of an idle fleet's bytes on the field radio and more on the narrow one. So the idle figures are from 120 s of a build of `653b3759`
+whose `probeInterval` was an hour, with 1 and 12 chains. Those runs fail the check for a final submission, as they must. The cost of a submission is the difference between the two builds.
