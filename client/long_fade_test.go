@@ -69,29 +69,3 @@ func TestClientWithoutRadioOffersBoundedTraffic(t *testing.T) {
 		require.Less(t, time.Since(startTime), 2*longFailureTimeout)
 	})
 }
-
-func TestRepeatedSilencesOfAllNodesCauseFewRepetitions(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
-		cluster.runLocked(func() { cluster.spareAddress = cluster.nodes[1].address })
-		device, socket := cluster.openSocket()
-		connection := cluster.newClient(func(config *client.Config) { config.PacketConn = socket })
-		producer, err := connection.NewProducer(cluster.ctx, client.ProducerConfig{})
-		require.NoError(t, err)
-		const messageCount, messageBytes = 80, 4096
-		for index := range messageCount {
-			// Each node is silent for 1.25 s of every 2 s, as behind full queues.
-			for nodeIndex, node := range cluster.nodes {
-				node.radio.SetConnected(index < 4 || (index+3*nodeIndex)%8 < 3)
-			}
-			require.NoError(t, producer.Publish(cluster.ctx, client.Message{Payload: make([]byte, messageBytes)}, nil))
-			time.Sleep(250 * time.Millisecond)
-		}
-		for _, node := range cluster.nodes {
-			node.radio.SetConnected(true)
-		}
-		require.NoError(t, producer.Flush(cluster.ctx))
-		amplification := float64(device.Stats().SentBytes) / (messageCount * messageBytes)
-		t.Log(amplification)
-		require.Less(t, amplification, 2.5)
-	})
-}

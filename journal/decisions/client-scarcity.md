@@ -36,6 +36,17 @@ usual bytes. Full queues silenced one stream after another, and each silence cos
 Together they lower the bytes per payload byte in `TestRepeatedSilencesOfAllNodesCauseFewRepetitions` from 3.03 to 2.24; I had guessed below 2. The rest is
 what the outages drop. The client without any node sends 43 kbit/s.
 
+**The kept connection and the rule after two silences were removed again,** with that test; `b41a82cb` has them. A client that waits longer learns too few new addresses
+when every node changes its own within seconds. `TestPromisesHoldUnderAddressChanges`, with 28 runs at once on 32 cores:
+
+| Client | Runs that did not finish in 50 or 60 s | Bytes per payload byte |
+| --- | --- | --- |
+| With both | 3 of 14 | 2.24 |
+| With only the kept connection | 1 of 28 | 2.87 |
+| With neither (chosen) | 0 of 14 | 3.03 |
+
+The published figures of `mesh_faults` were measured with both. To bring them back, a waiting stream must keep learning addresses.
+
 ## Reordering, and the QUIC library
 
 The fork of quic-go declares a packet lost when three later ones are acknowledged. With 50 ms of reordering at 20 Mbit/s that is nearly every packet.
