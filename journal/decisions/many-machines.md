@@ -54,3 +54,9 @@ runs, none with a violation:
 They do not. Five more workers hardly relieved the busiest, so the machines were probably slower too, but `field_half` on one
 machine confirms a quarter more CPU. The median node has 59 MiB, at the collector's limit. A profile of saturated nodes was flat, with
 16% in the collector. Our guess is that more live data under the same limit causes more collections; that is not tested.
+
+## One node on each of 1,000 machines
+
+The question: does a cluster of 1,000 release binaries form, and does it keep the promises while its machines lose power, pause and
+are cut off from outside? One machine cannot answer it: 600 idle nodes already saturate 32 cores, and processes cannot lose power separately.
+The brief asks for this size. A rehearsal on 50 machines first checks the scripts and the faults.

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -46,7 +47,7 @@ func (r *recorder) runConsumer(ctx context.Context, connection *client.Client, i
 		if err != nil {
 			return err
 		}
-		for start := time.Now(); index == 0 || time.Since(start) < reconnectInterval; {
+		for start := time.Now(); index == 0 || time.Since(start) < cmp.Or(r.options.ReconnectInterval, DefaultReconnectInterval); {
 			result, err := consumer.Receive(ctx)
 			if err != nil {
 				return fmt.Errorf("receive after sequences %v: %w", lastSequences, err)
@@ -82,7 +83,7 @@ func (r *recorder) runSubmissions(ctx, loading context.Context) {
 }
 
 func (r *recorder) sampleTasks(ctx context.Context) {
-	for sleepUnlessCanceled(ctx, sampleInterval) {
+	for sleepUnlessCanceled(ctx, cmp.Or(r.options.SampleInterval, DefaultSampleInterval)) {
 		requestedAt := time.Now()
 		status, err := r.admin.GetPipelineStatus(ctx, r.pipeline)
 		if ctx.Err() == nil {

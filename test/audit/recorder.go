@@ -16,8 +16,12 @@ import (
 const (
 	setupTimeout      = time.Minute
 	callTimeout       = 10 * time.Second
-	sampleInterval    = 250 * time.Millisecond
-	reconnectInterval = 3 * time.Second
+	drainPollInterval = 250 * time.Millisecond
+
+	// DefaultSampleInterval is the default of Options.SampleInterval.
+	DefaultSampleInterval = 250 * time.Millisecond
+	// DefaultReconnectInterval is the default of Options.ReconnectInterval.
+	DefaultReconnectInterval = 3 * time.Second
 )
 
 // Options configures Record.
@@ -29,6 +33,10 @@ type Options struct {
 	LargeMessagePeriod int
 	// SubmissionInterval is the time between two submissions of an idle pipeline.
 	SubmissionInterval time.Duration
+	// SampleInterval is the time between two requests for the pipeline's status.
+	SampleInterval time.Duration
+	// ReconnectInterval is the time after which consumer 1 commits its cursor and reconnects.
+	ReconnectInterval time.Duration
 	// DrainTimeout bounds the wait for outstanding acknowledgements and results after the load has ended.
 	DrainTimeout time.Duration
 	// Seed selects the keys.
@@ -84,7 +92,7 @@ func Record(ctx context.Context, options Options, whileLoaded func(pipeline stri
 	defer time.AfterFunc(options.DrainTimeout, stopRun).Stop()
 	writers.Wait()
 	for !r.isDrained() && running.Err() == nil {
-		sleepUnlessCanceled(running, sampleInterval)
+		sleepUnlessCanceled(running, drainPollInterval)
 	}
 	sleepUnlessCanceled(running, time.Second) // A duplicate of the last results would arrive now.
 	stopRun()

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"flag"
@@ -36,12 +37,15 @@ func runAudit() (violations audit.Violations, err error) {
 	historyPath := flag.String("history", "", "file that receives the history as JSON")
 	flag.IntVar(&options.MessageRate, "rate", 200, "published messages per second; each has about 1 KiB and gives four results")
 	flag.DurationVar(&options.DrainTimeout, "drain-timeout", 3*time.Minute, "maximum wait for outstanding results after the load")
+	flag.DurationVar(&options.SubmissionInterval, "submission-interval", 0, "time between submissions of idle pipelines (default a hundredth of --duration, at least 1s)")
+	flag.DurationVar(&options.SampleInterval, "sample-interval", audit.DefaultSampleInterval, "time between requests for the pipeline's status")
+	flag.DurationVar(&options.ReconnectInterval, "reconnect-interval", audit.DefaultReconnectInterval, "time between reconnections of the second consumer")
 	flag.Uint64Var(&options.Seed, "seed", 1, "seed of the keys")
 	flag.Parse()
 	if options.MessageRate <= 0 {
 		return nil, fmt.Errorf("--rate is %d, expected a positive number", options.MessageRate)
 	}
-	options.SubmissionInterval = max(time.Second, *duration/maxSubmissionCount)
+	options.SubmissionInterval = cmp.Or(options.SubmissionInterval, max(time.Second, *duration/maxSubmissionCount))
 	if options.Config, err = client.LoadConfig(*configPath); err != nil {
 		return nil, err
 	}
