@@ -103,6 +103,8 @@ type Config struct {
 	Parallelism int
 	// Settings is the config map of the stage.
 	Settings map[string]string
+	// Secrets has the values of the secrets of the stage.
+	Secrets Secrets
 }
 
 // Factory creates an instance in its initial state. Slow preparation, such as loading a model, belongs here: with

@@ -32,6 +32,7 @@ const (
 	ServiceRelay
 	ServiceDegradation
 	ServiceChunk
+	ServiceSecret
 )
 
 // ServiceNames has the name of each service in metrics and reports.
@@ -49,6 +50,7 @@ var ServiceNames = map[Service]string{
 	ServiceRelay:       "relay",
 	ServiceDegradation: "degradation",
 	ServiceChunk:       "chunk",
+	ServiceSecret:      "secret",
 }
 
 // Class is the priority of a message. Lower values are sent first.

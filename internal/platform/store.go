@@ -29,10 +29,12 @@ const (
 	SpaceSpool
 	// SpaceChunk holds content-addressed chunks, from protocol version 4.
 	SpaceChunk
+	// SpaceSecret holds the sealed keys of secrets, from protocol version 4.
+	SpaceSecret
 )
 
 // RepairableSpaces lists the spaces whose owners can fetch a damaged record again, or report its loss.
-var RepairableSpaces = []Space{SpaceEntries, SpaceCache, SpaceArtifact, SpaceSpool, SpaceChunk}
+var RepairableSpaces = []Space{SpaceEntries, SpaceCache, SpaceArtifact, SpaceSpool, SpaceChunk, SpaceSecret}
 
 // SalvagedSpaces lists the spaces whose intact records outlive a corrupt disk.
 var SalvagedSpaces = []Space{SpaceEntries, SpaceSpool}

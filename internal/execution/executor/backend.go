@@ -36,7 +36,8 @@ type Backend interface {
 // BackendFactory returns the backend of a task without starting it.
 type BackendFactory func(id ident.TaskID, pipeline *furrowv1.PipelineSpec) Backend
 
-// NewTaskConfig returns what an instance of the task is told about itself.
+// NewTaskConfig returns what an instance of the task is told about itself. In pipeline, the launcher of package secret has
+// replaced the name of each secret with its value.
 func NewTaskConfig(id ident.TaskID, pipeline *furrowv1.PipelineSpec) task.Config {
 	stage := pipeline.Stages[id.StageIndex()]
 	return task.Config{
@@ -45,6 +46,7 @@ func NewTaskConfig(id ident.TaskID, pipeline *furrowv1.PipelineSpec) task.Config
 		Partition:   id.Partition(),
 		Parallelism: int(stage.Parallelism),
 		Settings:    maps.Clone(stage.Config), // A handler that modified the original would change later replays.
+		Secrets:     task.NewSecrets(stage.Secrets),
 	}
 }
 

@@ -19,6 +19,8 @@ type File struct {
 	// Pipeline is normalized. It lacks the hashes of LocalArtifacts.
 	Pipeline       *furrowv1.PipelineSpec
 	LocalArtifacts []LocalArtifact
+	// SecretReferences locates the secrets of Pipeline. See LocateError.
+	SecretReferences []SecretReference
 }
 
 // Parse reads a pipeline file. Its errors are INVALID_SPEC or TOO_LARGE, and name the line and the cause.
@@ -63,7 +65,7 @@ func Parse(source []byte) (*File, error) {
 
 var stageKeys = []string{
 	"name", "inputs", "handler", "command", "artifact", "artifacts", "parallelism", "constraints", "resources", "standby", "config",
-	"checkpoint", "max_attempts", "retry_delay", "on_failure", "timeout", "replays_revision",
+	"checkpoint", "max_attempts", "retry_delay", "on_failure", "timeout", "replays_revision", "secrets",
 }
 
 func (f *File) addStage(stage fields) {
@@ -88,6 +90,7 @@ func (f *File) addStage(stage fields) {
 	}
 	f.Pipeline.Stages = append(f.Pipeline.Stages, parsed)
 	f.addArtifacts(stage, parsed)
+	f.addSecrets(stage, parsed)
 }
 
 // parseField converts the value of key. A missing key gives the zero value.

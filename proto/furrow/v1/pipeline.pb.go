@@ -242,6 +242,8 @@ type StageSpec struct {
 	Standby bool `protobuf:"varint,10,opt,name=standby,proto3" json:"standby,omitempty"`
 	// Settings that are passed to the task when it starts.
 	Config map[string]string `protobuf:"bytes,11,rep,name=config,proto3" json:"config,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Maps each environment variable of command, or key of a handler, to the name of a secret. It requires protocol version 4.
+	Secrets map[string]string `protobuf:"bytes,240,rep,name=secrets,proto3" json:"secrets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Commit the task's state with the outputs of each step, so that recovery needs no replay.
 	CheckpointEveryStep bool `protobuf:"varint,12,opt,name=checkpoint_every_step,json=checkpointEveryStep,proto3" json:"checkpoint_every_step,omitempty"`
 	// How often a message is given to the handler before it counts as failed.
@@ -372,6 +374,13 @@ func (x *StageSpec) GetStandby() bool {
 func (x *StageSpec) GetConfig() map[string]string {
 	if x != nil {
 		return x.Config
+	}
+	return nil
+}
+
+func (x *StageSpec) GetSecrets() map[string]string {
+	if x != nil {
+		return x.Secrets
 	}
 	return nil
 }
@@ -517,7 +526,7 @@ const file_furrow_v1_pipeline_proto_rawDesc = "" +
 	"hasResults\x12(\n" +
 	"\x10has_dead_letters\x18\x05 \x01(\bR\x0ehasDeadLetters\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x06 \x01(\bR\tisDeleted\"\xcd\x06\n" +
+	"is_deleted\x18\x06 \x01(\bR\tisDeleted\"\xc7\a\n" +
 	"\tStageSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06inputs\x18\x02 \x03(\tR\x06inputs\x12\x18\n" +
@@ -531,7 +540,8 @@ const file_furrow_v1_pipeline_proto_rawDesc = "" +
 	"\fmemory_bytes\x18\t \x01(\x04R\vmemoryBytes\x12\x18\n" +
 	"\astandby\x18\n" +
 	" \x01(\bR\astandby\x128\n" +
-	"\x06config\x18\v \x03(\v2 .furrow.v1.StageSpec.ConfigEntryR\x06config\x122\n" +
+	"\x06config\x18\v \x03(\v2 .furrow.v1.StageSpec.ConfigEntryR\x06config\x12<\n" +
+	"\asecrets\x18\xf0\x01 \x03(\v2!.furrow.v1.StageSpec.SecretsEntryR\asecrets\x122\n" +
 	"\x15checkpoint_every_step\x18\f \x01(\bR\x13checkpointEveryStep\x12!\n" +
 	"\fmax_attempts\x18\r \x01(\rR\vmaxAttempts\x12$\n" +
 	"\x0eretry_delay_ms\x18< \x01(\x04R\fretryDelayMs\x12\x1f\n" +
@@ -545,6 +555,9 @@ const file_furrow_v1_pipeline_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a9\n" +
 	"\vConfigEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
+	"\fSecretsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"k\n" +
 	"\fArtifactSpec\x12\x12\n" +
@@ -566,7 +579,7 @@ func file_furrow_v1_pipeline_proto_rawDescGZIP() []byte {
 	return file_furrow_v1_pipeline_proto_rawDescData
 }
 
-var file_furrow_v1_pipeline_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_furrow_v1_pipeline_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_furrow_v1_pipeline_proto_goTypes = []any{
 	(*PipelineSpec)(nil),   // 0: furrow.v1.PipelineSpec
 	(*PipelineLayout)(nil), // 1: furrow.v1.PipelineLayout
@@ -575,6 +588,7 @@ var file_furrow_v1_pipeline_proto_goTypes = []any{
 	(*ArtifactSpec)(nil),   // 4: furrow.v1.ArtifactSpec
 	nil,                    // 5: furrow.v1.StageSpec.ConstraintsEntry
 	nil,                    // 6: furrow.v1.StageSpec.ConfigEntry
+	nil,                    // 7: furrow.v1.StageSpec.SecretsEntry
 }
 var file_furrow_v1_pipeline_proto_depIdxs = []int32{
 	3, // 0: furrow.v1.PipelineSpec.stages:type_name -> furrow.v1.StageSpec
@@ -582,11 +596,12 @@ var file_furrow_v1_pipeline_proto_depIdxs = []int32{
 	4, // 2: furrow.v1.StageSpec.artifacts:type_name -> furrow.v1.ArtifactSpec
 	5, // 3: furrow.v1.StageSpec.constraints:type_name -> furrow.v1.StageSpec.ConstraintsEntry
 	6, // 4: furrow.v1.StageSpec.config:type_name -> furrow.v1.StageSpec.ConfigEntry
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 5: furrow.v1.StageSpec.secrets:type_name -> furrow.v1.StageSpec.SecretsEntry
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_pipeline_proto_init() }
@@ -600,7 +615,7 @@ func file_furrow_v1_pipeline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_v1_pipeline_proto_rawDesc), len(file_furrow_v1_pipeline_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
