@@ -94,6 +94,9 @@ func newRunCommand() *cobra.Command {
 	flags.IntVar(&f.options.ProfiledNodeCount, "profile", 0, "write CPU and heap profiles of this `number` of nodes beside their logs")
 	flags.BoolVar(&f.options.ReducesWakeups, "reduce-wakeups", false,
 		"pin each node to a core, with 2 ms of timer slack: saves CPU on a full Linux host, but delays timers")
+	flags.BoolVar(&f.options.HasRealisticRuntime, "realistic-runtime", false,
+		"run each node as on a machine with four cores, and with file calls that wait in the kernel: shows a real node's CPU time")
+	command.MarkFlagsMutuallyExclusive("reduce-wakeups", "realistic-runtime")
 	flags.IntVar(&f.options.RemoteWorkerCount, "workers", 0, "run the nodes and clients on this `number` of workers instead of here")
 	flags.StringVar(&f.listenAddress, "listen", "", "the `HOST:PORT` to which the workers connect")
 	command.MarkFlagsRequiredTogether("workers", "listen")

@@ -46,6 +46,8 @@ type Options struct {
 	ProfiledNodeCount int
 	ReducesWakeups    bool
 	HasDebugLog       bool
+	// HasRealisticRuntime is passed to nodeproc.Config.
+	HasRealisticRuntime bool
 	// KeepsFiles keeps the logs of a run without violations too.
 	KeepsFiles bool
 	// Progress receives a line for each step of the run.
@@ -118,6 +120,9 @@ func (s *session) applyOverrides() {
 	}
 	if s.options.ReducesWakeups {
 		s.addNote("nodes were pinned to cores, with a timer slack")
+	}
+	if s.options.HasRealisticRuntime {
+		s.addNote("nodes had the runtime of a machine with four cores, and their file calls waited in the kernel")
 	}
 	if s.options.ProfiledNodeCount > 0 {
 		s.addNote("%d nodes were profiled, which raises their RSS and CPU time", s.options.ProfiledNodeCount)

@@ -110,7 +110,7 @@ func (s *session) connectMachines(scenarioSource []byte) error {
 		setup := worker.Setup{
 			MachineIndex: m.index, MachineCount: machineCount, ScenarioSource: scenarioSource, Seed: s.scenario.Seed,
 			LoadFactor: s.options.LoadFactor, NodeCount: m.nodeCount, Storage: s.options.Storage,
-			ReducesWakeups: s.options.ReducesWakeups, HasDebugLog: s.options.HasDebugLog,
+			ReducesWakeups: s.options.ReducesWakeups, HasDebugLog: s.options.HasDebugLog, HasRealisticRuntime: s.options.HasRealisticRuntime,
 		}
 		if err := m.call(context.WithoutCancel(s.ctx), "Setup", setup, &m.Machine); err != nil {
 			return err

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 	"syscall"
-	"time"
 
 	"furrow.example/furrow/internal/platform/vfs"
 )
@@ -96,7 +95,7 @@ func (f *file) Sync() error {
 	writes, size, delay := slices.Clone(f.unsynced), f.size, f.fs.conditions.SyncDelay
 	f.fs.mutex.Unlock()
 
-	time.Sleep(delay)
+	f.fs.waitForDevice(delay)
 	if err := errors.Join(f.flushWrites(writes, size), f.backing.Sync()); err != nil {
 		return err
 	}

@@ -21,6 +21,9 @@ type Config struct {
 	DataDirectory string
 	// RollbackDirectory holds what RollBack needs. It is outside DataDirectory, on the same file system.
 	RollbackDirectory string
+	// WaitsInKernel makes file calls cost what they do on a real disk: they are ordinary system calls also on tmpfs, and
+	// Conditions.SyncDelay blocks a thread instead of a goroutine.
+	WaitsInKernel bool
 	// OnSynced receives each write that has become durable, before Sync returns.
 	OnSynced func(data []byte)
 }
@@ -100,7 +103,10 @@ func (f *FS) Open(path string) (vfs.File, error) {
 		return nil, err
 	}
 	f.files[path] = state
-	return &file{fileState: state, fs: f, backing: optimizeForTmpfs(backing)}, nil
+	if !f.config.WaitsInKernel {
+		backing = optimizeForTmpfs(backing)
+	}
+	return &file{fileState: state, fs: f, backing: backing}, nil
 }
 
 // Remove implements vfs.FS. A removal is durable at once.
@@ -124,7 +130,7 @@ func (f *FS) Remove(path string) error {
 func (f *FS) SyncDirectory(directory string) error {
 	f.startSync()
 	defer f.finishSync()
-	time.Sleep(f.getConditions().SyncDelay)
+	f.waitForDevice(f.getConditions().SyncDelay)
 	f.mutex.Lock()
 	for path, state := range f.files {
 		if filepath.Dir(path) == filepath.Clean(directory) {

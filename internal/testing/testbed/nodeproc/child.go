@@ -60,6 +60,12 @@ func RunChild() error {
 }
 
 func (c *child) wrapSystem() (err error) {
+	if c.config.HasRealisticRuntime {
+		// The runtime has read the variable. The daemon would take it for an operator's setting.
+		if err := os.Unsetenv("GOMAXPROCS"); err != nil {
+			return err
+		}
+	}
 	if c.ring, err = history.MapRing(os.NewFile(ringDescriptor, "ring")); err != nil {
 		return err
 	}
@@ -67,6 +73,7 @@ func (c *child) wrapSystem() (err error) {
 	c.disk, err = faultfs.New(faultfs.Config{
 		DataDirectory:     c.config.DataDirectory,
 		RollbackDirectory: c.config.RollbackDirectory,
+		WaitsInKernel:     c.config.HasRealisticRuntime,
 		OnSynced:          func(data []byte) { workload.FindSampledPayloads(data, recordSync) },
 	})
 	if err != nil {

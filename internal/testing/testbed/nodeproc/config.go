@@ -21,6 +21,9 @@ const (
 	meshDescriptor         = 5
 )
 
+// realisticCoreCount is the number of cores of a typical field computer.
+const realisticCoreCount = 4
+
 // Config describes one run of a node.
 type Config struct {
 	DataDirectory, RollbackDirectory, CredentialsPath string
@@ -36,6 +39,9 @@ type Config struct {
 	// ProfilePathPrefix, unless empty, is where CPU and heap profiles of the measured period are written.
 	ProfilePathPrefix string
 	HasDebugLog       bool
+	// HasRealisticRuntime makes the daemon find realisticCoreCount processors and no operator's GOMAXPROCS, so that it
+	// chooses its settings as on a real node. It also sets faultfs.Config.WaitsInKernel.
+	HasRealisticRuntime bool
 }
 
 // Conditions are everything that the testbed changes while a node runs.

@@ -26,7 +26,7 @@ type Options struct {
 	LogPath string
 	// MeshFile holds the state of Config.Mesh.
 	MeshFile *os.File
-	// IsSingleThreaded sets GOMAXPROCS=1.
+	// IsSingleThreaded sets GOMAXPROCS=1, unless Config.HasRealisticRuntime is set.
 	IsSingleThreaded bool
 	// HasLowPriority lets the parent run first, on Linux. The parent stands in for hundreds of client devices, and
 	// would otherwise get no larger share of the CPU than a few nodes.
@@ -70,7 +70,9 @@ func Start(config Config, options Options, records *history.Buffer) (*Process, e
 
 	child := exec.Command(options.Executable, Subcommand)
 	child.Stdout, child.Stderr, child.ExtraFiles = log, log, []*os.File{childConfirmations, ringFile, options.MeshFile}
-	if options.IsSingleThreaded {
+	if config.HasRealisticRuntime {
+		child.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", realisticCoreCount))
+	} else if options.IsSingleThreaded {
 		child.Env = append(os.Environ(), "GOMAXPROCS=1")
 	}
 	commands, commandsErr := child.StdinPipe()

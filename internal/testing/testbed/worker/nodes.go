@@ -62,7 +62,7 @@ func (s *Service) AddNode(definition NodeDefinition, addresses *portlease.NodeAd
 		CredentialsPath:   filepath.Join(s.directories.data, name+".pem"),
 		Address:           addresses.Peer, APIAddress: addresses.API,
 		Zone: definition.Zone, Class: definition.Class, DiskLimit: definition.DiskLimit, HasDebugLog: s.setup.HasDebugLog,
-		Mesh: s.meshConfig,
+		Mesh: s.meshConfig, HasRealisticRuntime: s.setup.HasRealisticRuntime,
 	}
 	if definition.IsProfiled {
 		node.config.ProfilePathPrefix = filepath.Join(s.directories.work, name)

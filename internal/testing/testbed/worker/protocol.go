@@ -30,8 +30,8 @@ type Setup struct {
 	// NodeCount is the number of nodes that run on this machine at the start.
 	NodeCount int
 	Storage   Storage
-	// ReducesWakeups is passed to nodeproc.Options, and HasDebugLog to nodeproc.Config.
-	ReducesWakeups, HasDebugLog bool
+	// ReducesWakeups is passed to nodeproc.Options, and the others to nodeproc.Config.
+	ReducesWakeups, HasDebugLog, HasRealisticRuntime bool
 }
 
 // Machine is the reply to Setup.
