@@ -44,7 +44,10 @@ func (o Join) apply(state *State) verdict {
 	case node.Status != NodeDegraded && (node.Status != NodeDraining || isDrainRecorded):
 		node.Status = NodeUp
 	}
-	node.JoinCount, node.Version = previous.JoinCount+1, previous.Version
+	node.JoinCount, node.Version, node.MeasuredCell = previous.JoinCount+1, previous.Version, ""
+	if node.Zone == previous.Zone {
+		node.MeasuredCell = previous.MeasuredCell
+	}
 	state.drainedMembers.remove(node.Member.Name)
 	state.storeNode(node)
 	return succeeded
@@ -152,6 +155,7 @@ func (o Remove) apply(state *State) verdict {
 		state.drainedMembers.put(o.Member.Name, o.Member)
 	}
 	state.nodes.remove(o.Member.Name)
+	state.nodesByCell = nil
 	state.change.Nodes = append(state.change.Nodes, o.Member.Name)
 	return succeeded
 }

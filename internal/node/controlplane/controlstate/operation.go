@@ -95,6 +95,7 @@ func (k *ConflictKeys) addWrite(key uint64) { k.Writes = append(k.Writes, key) }
 const allPipelineNamesKey = 1
 
 func hashNode(name string) uint64             { return xxhash.Sum64String("n" + name) }
+func hashCell(name string) uint64             { return xxhash.Sum64String("c" + name) }
 func hashToken(id string) uint64              { return xxhash.Sum64String("k" + id) }
 func hashPipelineName(name string) uint64     { return xxhash.Sum64String("m" + name) }
 func hashPipeline(id ident.PipelineID) uint64 { return hashNumber('p', uint64(id)) }

@@ -19,7 +19,8 @@ func listOperations() []Operation {
 	for _, member := range []ident.Member{upMember, restarted, downMember} {
 		operations = append(operations,
 			Join{Node{Member: member, Zone: "z"}}, MarkDown{member, 1}, Drain{member}, CancelDrain{member}, Remove{member, 1}, Revoke{member.Name},
-			SetSpoolDisk{member, true}, SetSpoolDisk{member, false})
+			SetSpoolDisk{member, true}, SetSpoolDisk{member, false}, SetCell{member, "y"},
+			SetSurvey{Survey{Cell: member.Name}}, SetSurvey{Survey{member.Name, time.Millisecond, []Distance{{"y", time.Second}}}})
 	}
 	for id := ident.PipelineID(1); id <= 2; id++ {
 		task := ident.NewTaskID(id, 0, 0)
@@ -27,7 +28,7 @@ func listOperations() []Operation {
 			CreatePipeline{id, newSpec("p", 2)}, CreatePipeline{id, newSpec("q", 2)}, UpdatePipeline{id, 1, newSpec("p", 2), nil, nil},
 			UpdatePipeline{id, 1, newSpecWithCode("b"), nil, nil}, UpdatePipeline{id, 2, newSpecWithCode("c"), nil, nil}, SetMinRevision{task, 1, 2},
 			UpdatePipeline{id, 1, newSpec("p", 3), nil, nil}, ReleaseTask{Task: task},
-			SetPaused{id, true}, DeletePipeline{id}, ReadPipeline{id},
+			SetPaused{id, true}, SetHome{id, "y"}, SetHome{id, "z"}, DeletePipeline{id}, ReadPipeline{id},
 			RecordConsumerDeletion{id, "c", false, map[ident.TaskID]uint64{task: 5}, []uint32{1}},
 			SetImport{task, 7, 1, false}, SetImport{task, 7, 1, true}, ReportConsumers{Task: task}, ReportDeadLetters{task}, EndTask{task},
 			SetOrphanedConsumer{task, &controlstatepb.InheritedConsumer{Name: "c"}, false},

@@ -14,6 +14,7 @@ func (n *Node) encode() *controlstatepb.Node {
 		Member: n.Member.Encode(), Address: n.Address, ApiAddress: n.APIAddress, Zone: n.Zone, Labels: n.Labels,
 		Cpu: n.CPU, MemoryBytes: n.MemoryBytes, DiskLimit: n.DiskLimit, Handlers: n.encodeHandlers(),
 		Status: uint32(n.Status), WasDraining: n.WasDraining, JoinCount: n.JoinCount, Version: n.Version, IsStopping: n.IsStopping,
+		MeasuredCell: n.MeasuredCell,
 	}
 }
 
@@ -33,13 +34,14 @@ func decodeNode(encoded *controlstatepb.Node) *Node {
 		JoinCount:   encoded.GetJoinCount(),
 		Version:     encoded.GetVersion(),
 	}
+	node.MeasuredCell = encoded.GetMeasuredCell()
 	node.decodeHandlers(encoded.GetHandlers())
 	return node
 }
 
 func (p *Pipeline) encode() *controlstatepb.Pipeline {
 	return &controlstatepb.Pipeline{
-		Id: uint64(p.ID), Spec: p.Spec, Revision: p.Revision, IsPaused: p.IsPaused, Version: p.Version,
+		Id: uint64(p.ID), Spec: p.Spec, Revision: p.Revision, IsPaused: p.IsPaused, Version: p.Version, Home: p.Home,
 		CodeRevisions: p.CodeRevisions, RetiredCode: p.RetiredCode, Layout: p.Layout, Imports: p.Imports, ConsumerDeletions: p.ConsumerDeletions,
 	}
 }
@@ -55,6 +57,7 @@ func decodePipeline(encoded *controlstatepb.Pipeline) *Pipeline {
 		CodeRevisions:     encoded.GetCodeRevisions(),
 		RetiredCode:       encoded.GetRetiredCode(),
 		IsPaused:          encoded.GetIsPaused(),
+		Home:              encoded.GetHome(),
 		Version:           encoded.GetVersion(),
 	}
 }

@@ -45,6 +45,8 @@ type Node struct {
 	MemoryBytes int64
 	DiskLimit   int64
 	Handlers    []string
+	// MeasuredCell is "" unless the node has been outside the cell of its zone. See GetCell.
+	MeasuredCell string
 	// Architecture is the node's runtime.GOARCH, or "" below protocol version 4.
 	Architecture string
 	// Release is the version of the node's binary, or "" at FirstProtocolVersion.
@@ -81,6 +83,8 @@ type Pipeline struct {
 	// RetiredCode holds the earlier code that some task could still need at the last update. See retired_code.go.
 	RetiredCode []*controlstatepb.StageCode
 	IsPaused    bool
+	// Home is the cell in which the tasks should run, or "" if none is known. See FindHome.
+	Home string
 	// Version counts the changes of this record.
 	Version uint64
 }

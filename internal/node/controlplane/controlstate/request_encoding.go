@@ -44,6 +44,12 @@ func decodeOperation(encoded *controlstatepb.Operation) Operation {
 		return SetSpoolDisk{Member: ident.DecodeMember(kind.SetSpoolDisk.GetMember()), IsRecorded: kind.SetSpoolDisk.GetIsRecorded()}
 	case *controlstatepb.Operation_SetFadeTimeoutMs:
 		return SetFadeTimeout{Timeout: time.Duration(kind.SetFadeTimeoutMs) * time.Millisecond}
+	case *controlstatepb.Operation_SetSurvey:
+		return SetSurvey{Survey: *decodeSurvey(kind.SetSurvey)}
+	case *controlstatepb.Operation_SetCell:
+		return SetCell{Member: ident.DecodeMember(kind.SetCell.GetMember()), Cell: kind.SetCell.GetCell()}
+	case *controlstatepb.Operation_SetHome:
+		return SetHome{ID: ident.PipelineID(kind.SetHome.GetPipeline()), Cell: kind.SetHome.GetCell()}
 	case *controlstatepb.Operation_SetDegraded:
 		change := kind.SetDegraded
 		return SetDegraded{

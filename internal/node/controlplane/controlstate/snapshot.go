@@ -35,6 +35,7 @@ func (s *State) Encode() *controlstatepb.Snapshot {
 	for _, node := range s.nodes.values {
 		snapshot.Nodes = append(snapshot.Nodes, node.encode())
 	}
+	s.encodeGeography(snapshot)
 	s.encodeProtocolVersion(snapshot)
 	for _, pipeline := range s.pipelines.values {
 		snapshot.Pipelines = append(snapshot.Pipelines, pipeline.encode())
@@ -74,6 +75,7 @@ func DecodeState(snapshot *controlstatepb.Snapshot) (*State, error) {
 	for _, member := range ident.DecodeMembers(snapshot.GetSpoolDisks()) {
 		state.spoolDisks.put(member.Name, member)
 	}
+	state.decodeGeography(snapshot)
 	for _, id := range snapshot.GetRevokedTokens() {
 		state.revokedTokens.put(id, struct{}{})
 	}

@@ -26,6 +26,7 @@ type State struct {
 	revokedNames    table[string, struct{}]
 	drainedMembers  table[string, ident.Member] // Removed while draining.
 	spoolDisks      table[string, ident.Member] // See SetSpoolDisk.
+	surveys         table[string, *Survey]
 	revokedTokens   table[string, struct{}]
 	pipelines       table[ident.PipelineID, *Pipeline]
 	pipelinesByName table[string, *Pipeline]
@@ -34,6 +35,9 @@ type State struct {
 	tasksByStandby  taskIndex[string]
 	// tasksBySecondStandby and tasksByFormerOwner omit the tasks without one.
 	tasksBySecondStandby, tasksByFormerOwner taskIndex[string]
+
+	// nodesByCell is built on demand, and is nil after a change of nodes.
+	nodesByCell map[string][]*Node
 
 	// shadowedTasks holds the replicated record of each task for which readers see a newer one from Overlay.
 	// Operations and snapshots use only replicated records.
@@ -153,6 +157,7 @@ func (s *State) storeNode(node Node) {
 	node.Version++
 	node.Labels = s.interner.internMap(node.Labels)
 	s.nodes.put(node.Member.Name, &node)
+	s.nodesByCell = nil
 	s.change.Nodes = append(s.change.Nodes, node.Member.Name)
 }
 

@@ -171,6 +171,9 @@ type Operation struct {
 	//	*Operation_SetSpoolDisk
 	//	*Operation_RecordConsumerDeletion
 	//	*Operation_SetFadeTimeoutMs
+	//	*Operation_SetSurvey
+	//	*Operation_SetCell
+	//	*Operation_SetHome
 	Kind isOperation_Kind `protobuf_oneof:"kind"`
 	// Further arguments of release_task.
 	ResultCount     uint64 `protobuf:"varint,63,opt,name=result_count,json=resultCount,proto3" json:"result_count,omitempty"`
@@ -468,6 +471,33 @@ func (x *Operation) GetSetFadeTimeoutMs() uint32 {
 	return 0
 }
 
+func (x *Operation) GetSetSurvey() *CellSurvey {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_SetSurvey); ok {
+			return x.SetSurvey
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetSetCell() *SetCell {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_SetCell); ok {
+			return x.SetCell
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetSetHome() *SetHome {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_SetHome); ok {
+			return x.SetHome
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetResultCount() uint64 {
 	if x != nil {
 		return x.ResultCount
@@ -598,6 +628,18 @@ type Operation_SetFadeTimeoutMs struct {
 	SetFadeTimeoutMs uint32 `protobuf:"varint,100,opt,name=set_fade_timeout_ms,json=setFadeTimeoutMs,proto3,oneof"`
 }
 
+type Operation_SetSurvey struct {
+	SetSurvey *CellSurvey `protobuf:"bytes,110,opt,name=set_survey,json=setSurvey,proto3,oneof"`
+}
+
+type Operation_SetCell struct {
+	SetCell *SetCell `protobuf:"bytes,111,opt,name=set_cell,json=setCell,proto3,oneof"`
+}
+
+type Operation_SetHome struct {
+	SetHome *SetHome `protobuf:"bytes,112,opt,name=set_home,json=setHome,proto3,oneof"`
+}
+
 func (*Operation_Join) isOperation_Kind() {}
 
 func (*Operation_MarkDown) isOperation_Kind() {}
@@ -653,6 +695,12 @@ func (*Operation_SetSpoolDisk) isOperation_Kind() {}
 func (*Operation_RecordConsumerDeletion) isOperation_Kind() {}
 
 func (*Operation_SetFadeTimeoutMs) isOperation_Kind() {}
+
+func (*Operation_SetSurvey) isOperation_Kind() {}
+
+func (*Operation_SetCell) isOperation_Kind() {}
+
+func (*Operation_SetHome) isOperation_Kind() {}
 
 // SetSpoolDisk holds the arguments of controlstate.SetSpoolDisk.
 type SetSpoolDisk struct {
@@ -1462,6 +1510,7 @@ type Node struct {
 	JoinCount     uint64   `protobuf:"varint,11,opt,name=join_count,json=joinCount,proto3" json:"join_count,omitempty"`
 	Version       uint64   `protobuf:"varint,12,opt,name=version,proto3" json:"version,omitempty"`
 	IsStopping    bool     `protobuf:"varint,13,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	MeasuredCell  string   `protobuf:"bytes,110,opt,name=measured_cell,json=measuredCell,proto3" json:"measured_cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1594,6 +1643,13 @@ func (x *Node) GetIsStopping() bool {
 	return false
 }
 
+func (x *Node) GetMeasuredCell() string {
+	if x != nil {
+		return x.MeasuredCell
+	}
+	return ""
+}
+
 // Pipeline is the encoding of controlstate.Pipeline.
 type Pipeline struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1611,6 +1667,7 @@ type Pipeline struct {
 	KeptStages        []uint32            `protobuf:"varint,63,rep,packed,name=kept_stages,json=keptStages,proto3" json:"kept_stages,omitempty"`
 	Imports           []*StateImport      `protobuf:"bytes,62,rep,name=imports,proto3" json:"imports,omitempty"`
 	ConsumerDeletions []*ConsumerDeletion `protobuf:"bytes,180,rep,name=consumer_deletions,json=consumerDeletions,proto3" json:"consumer_deletions,omitempty"`
+	Home              string              `protobuf:"bytes,110,opt,name=home,proto3" json:"home,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1727,6 +1784,13 @@ func (x *Pipeline) GetConsumerDeletions() []*ConsumerDeletion {
 		return x.ConsumerDeletions
 	}
 	return nil
+}
+
+func (x *Pipeline) GetHome() string {
+	if x != nil {
+		return x.Home
+	}
+	return ""
 }
 
 // ConsumerDeletion covers the cursors that were deleted under one name. It needs protocol version 4.
@@ -2048,6 +2112,8 @@ type Snapshot struct {
 	SpoolDisks []*identpb.Member `protobuf:"bytes,30,rep,name=spool_disks,json=spoolDisks,proto3" json:"spool_disks,omitempty"`
 	// The value of the last SetFadeTimeout. 0 below protocol version 4.
 	FadeTimeoutMs uint32 `protobuf:"varint,100,opt,name=fade_timeout_ms,json=fadeTimeoutMs,proto3" json:"fade_timeout_ms,omitempty"`
+	// Sorted by cell. Empty below protocol version 4.
+	Surveys       []*CellSurvey `protobuf:"bytes,110,rep,name=surveys,proto3" json:"surveys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2213,6 +2279,13 @@ func (x *Snapshot) GetFadeTimeoutMs() uint32 {
 		return x.FadeTimeoutMs
 	}
 	return 0
+}
+
+func (x *Snapshot) GetSurveys() []*CellSurvey {
+	if x != nil {
+		return x.Surveys
+	}
+	return nil
 }
 
 type SetWitnesses_Change struct {
@@ -2479,7 +2552,7 @@ var File_furrow_controlstate_v1_controlstate_proto protoreflect.FileDescriptor
 
 const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\n" +
-	")furrow/controlstate/v1/controlstate.proto\x12\x16furrow.controlstate.v1\x1a#furrow/controlstate/v1/layout.proto\x1a\x1bfurrow/ident/v1/ident.proto\x1a\x18furrow/v1/pipeline.proto\"D\n" +
+	")furrow/controlstate/v1/controlstate.proto\x12\x16furrow.controlstate.v1\x1a&furrow/controlstate/v1/geography.proto\x1a#furrow/controlstate/v1/layout.proto\x1a\x1bfurrow/ident/v1/ident.proto\x1a\x18furrow/v1/pipeline.proto\"D\n" +
 	"\x05Batch\x12;\n" +
 	"\brequests\x18\x01 \x03(\v2\x1f.furrow.controlstate.v1.RequestR\brequests\"\xa6\x01\n" +
 	"\aRequest\x12\x0e\n" +
@@ -2488,7 +2561,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2!.furrow.controlstate.v1.OperationR\n" +
 	"operations\x12#\n" +
-	"\rrequest_epoch\x18\x04 \x01(\x04R\frequestEpoch\"\xc4\x0e\n" +
+	"\rrequest_epoch\x18\x04 \x01(\x04R\frequestEpoch\"\x85\x10\n" +
 	"\tOperation\x122\n" +
 	"\x04join\x18\x01 \x01(\v2\x1c.furrow.controlstate.v1.NodeH\x00R\x04join\x12@\n" +
 	"\tmark_down\x18\x02 \x01(\v2!.furrow.controlstate.v1.AdmissionH\x00R\bmarkDown\x12/\n" +
@@ -2521,7 +2594,11 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\fcancel_drain\x18\x1f \x01(\v2\x17.furrow.ident.v1.MemberH\x00R\vcancelDrain\x12L\n" +
 	"\x0eset_spool_disk\x18  \x01(\v2$.furrow.controlstate.v1.SetSpoolDiskH\x00R\fsetSpoolDisk\x12e\n" +
 	"\x18record_consumer_deletion\x18\xb4\x01 \x01(\v2(.furrow.controlstate.v1.ConsumerDeletionH\x00R\x16recordConsumerDeletion\x12/\n" +
-	"\x13set_fade_timeout_ms\x18d \x01(\rH\x00R\x10setFadeTimeoutMs\x12!\n" +
+	"\x13set_fade_timeout_ms\x18d \x01(\rH\x00R\x10setFadeTimeoutMs\x12C\n" +
+	"\n" +
+	"set_survey\x18n \x01(\v2\".furrow.controlstate.v1.CellSurveyH\x00R\tsetSurvey\x12<\n" +
+	"\bset_cell\x18o \x01(\v2\x1f.furrow.controlstate.v1.SetCellH\x00R\asetCell\x12<\n" +
+	"\bset_home\x18p \x01(\v2\x1f.furrow.controlstate.v1.SetHomeH\x00R\asetHome\x12!\n" +
 	"\fresult_count\x18? \x01(\x04R\vresultCount\x12*\n" +
 	"\x11dead_letter_count\x18@ \x01(\x04R\x0fdeadLetterCountB\x06\n" +
 	"\x04kind\"`\n" +
@@ -2594,7 +2671,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\"\x88\x04\n" +
+	"generation\"\xad\x04\n" +
 	"\x04Node\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.furrow.ident.v1.MemberR\x06member\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1f\n" +
@@ -2614,10 +2691,11 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"join_count\x18\v \x01(\x04R\tjoinCount\x12\x18\n" +
 	"\aversion\x18\f \x01(\x04R\aversion\x12\x1f\n" +
 	"\vis_stopping\x18\r \x01(\bR\n" +
-	"isStopping\x1a9\n" +
+	"isStopping\x12#\n" +
+	"\rmeasured_cell\x18n \x01(\tR\fmeasuredCell\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xba\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xce\x04\n" +
 	"\bPipeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x04spec\x18\x02 \x01(\v2\x17.furrow.v1.PipelineSpecR\x04spec\x12\x1a\n" +
@@ -2632,7 +2710,8 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\vkept_stages\x18? \x03(\rR\n" +
 	"keptStages\x12=\n" +
 	"\aimports\x18> \x03(\v2#.furrow.controlstate.v1.StateImportR\aimports\x12X\n" +
-	"\x12consumer_deletions\x18\xb4\x01 \x03(\v2(.furrow.controlstate.v1.ConsumerDeletionR\x11consumerDeletions\"\xf0\x01\n" +
+	"\x12consumer_deletions\x18\xb4\x01 \x03(\v2(.furrow.controlstate.v1.ConsumerDeletionR\x11consumerDeletions\x12\x12\n" +
+	"\x04home\x18n \x01(\tR\x04home\"\xf0\x01\n" +
 	"\x10ConsumerDeletion\x12\x1a\n" +
 	"\bconsumer\x18\x01 \x01(\tR\bconsumer\x12&\n" +
 	"\x0fis_dead_letters\x18\x02 \x01(\bR\risDeadLetters\x12\x14\n" +
@@ -2679,7 +2758,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\x10ExecutedRequests\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1a\n" +
 	"\bverdicts\x18\x02 \x03(\fR\bverdicts\x12!\n" +
-	"\fconfig_epoch\x18\x03 \x01(\x04R\vconfigEpoch\"\xc9\a\n" +
+	"\fconfig_epoch\x18\x03 \x01(\x04R\vconfigEpoch\"\x87\b\n" +
 	"\bSnapshot\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -2702,7 +2781,8 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\x18evicted_submission_epoch\x18\x14 \x01(\x04R\x16evictedSubmissionEpoch\x128\n" +
 	"\vspool_disks\x18\x1e \x03(\v2\x17.furrow.ident.v1.MemberR\n" +
 	"spoolDisks\x12&\n" +
-	"\x0ffade_timeout_ms\x18d \x01(\rR\rfadeTimeoutMsBNZLfurrow.example/furrow/internal/node/controlplane/controlstate/controlstatepbb\x06proto3"
+	"\x0ffade_timeout_ms\x18d \x01(\rR\rfadeTimeoutMs\x12<\n" +
+	"\asurveys\x18n \x03(\v2\".furrow.controlstate.v1.CellSurveyR\asurveysBNZLfurrow.example/furrow/internal/node/controlplane/controlstate/controlstatepbb\x06proto3"
 
 var (
 	file_furrow_controlstate_v1_controlstate_proto_rawDescOnce sync.Once
@@ -2745,11 +2825,14 @@ var file_furrow_controlstate_v1_controlstate_proto_goTypes = []any{
 	(*TaskList_WitnessSet)(nil), // 24: furrow.controlstate.v1.TaskList.WitnessSet
 	(*TaskList_Task)(nil),       // 25: furrow.controlstate.v1.TaskList.Task
 	(*identpb.Member)(nil),      // 26: furrow.ident.v1.Member
-	(*InheritedConsumer)(nil),   // 27: furrow.controlstate.v1.InheritedConsumer
-	(*v1.PipelineSpec)(nil),     // 28: furrow.v1.PipelineSpec
-	(*Layout)(nil),              // 29: furrow.controlstate.v1.Layout
-	(*Consumers)(nil),           // 30: furrow.controlstate.v1.Consumers
-	(*v1.StageSpec)(nil),        // 31: furrow.v1.StageSpec
+	(*CellSurvey)(nil),          // 27: furrow.controlstate.v1.CellSurvey
+	(*SetCell)(nil),             // 28: furrow.controlstate.v1.SetCell
+	(*SetHome)(nil),             // 29: furrow.controlstate.v1.SetHome
+	(*InheritedConsumer)(nil),   // 30: furrow.controlstate.v1.InheritedConsumer
+	(*v1.PipelineSpec)(nil),     // 31: furrow.v1.PipelineSpec
+	(*Layout)(nil),              // 32: furrow.controlstate.v1.Layout
+	(*Consumers)(nil),           // 33: furrow.controlstate.v1.Consumers
+	(*v1.StageSpec)(nil),        // 34: furrow.v1.StageSpec
 }
 var file_furrow_controlstate_v1_controlstate_proto_depIdxs = []int32{
 	1,  // 0: furrow.controlstate.v1.Batch.requests:type_name -> furrow.controlstate.v1.Request
@@ -2774,43 +2857,47 @@ var file_furrow_controlstate_v1_controlstate_proto_depIdxs = []int32{
 	26, // 19: furrow.controlstate.v1.Operation.cancel_drain:type_name -> furrow.ident.v1.Member
 	3,  // 20: furrow.controlstate.v1.Operation.set_spool_disk:type_name -> furrow.controlstate.v1.SetSpoolDisk
 	17, // 21: furrow.controlstate.v1.Operation.record_consumer_deletion:type_name -> furrow.controlstate.v1.ConsumerDeletion
-	26, // 22: furrow.controlstate.v1.SetSpoolDisk.member:type_name -> furrow.ident.v1.Member
-	27, // 23: furrow.controlstate.v1.ReportConsumers.consumers:type_name -> furrow.controlstate.v1.InheritedConsumer
-	27, // 24: furrow.controlstate.v1.SetOrphanedConsumer.consumer:type_name -> furrow.controlstate.v1.InheritedConsumer
-	26, // 25: furrow.controlstate.v1.Admission.member:type_name -> furrow.ident.v1.Member
-	26, // 26: furrow.controlstate.v1.Assignment.owner:type_name -> furrow.ident.v1.Member
-	26, // 27: furrow.controlstate.v1.Recovery.complete_replicas:type_name -> furrow.ident.v1.Member
-	26, // 28: furrow.controlstate.v1.Recovery.former_replicas:type_name -> furrow.ident.v1.Member
-	9,  // 29: furrow.controlstate.v1.SetRecovery.recovery:type_name -> furrow.controlstate.v1.Recovery
-	26, // 30: furrow.controlstate.v1.SetDegraded.member:type_name -> furrow.ident.v1.Member
-	22, // 31: furrow.controlstate.v1.SetWitnesses.tasks:type_name -> furrow.controlstate.v1.SetWitnesses.Change
-	26, // 32: furrow.controlstate.v1.SetWitnesses.members:type_name -> furrow.ident.v1.Member
-	26, // 33: furrow.controlstate.v1.Node.member:type_name -> furrow.ident.v1.Member
-	23, // 34: furrow.controlstate.v1.Node.labels:type_name -> furrow.controlstate.v1.Node.LabelsEntry
-	28, // 35: furrow.controlstate.v1.Pipeline.spec:type_name -> furrow.v1.PipelineSpec
-	18, // 36: furrow.controlstate.v1.Pipeline.retired_code:type_name -> furrow.controlstate.v1.StageCode
-	29, // 37: furrow.controlstate.v1.Pipeline.layout:type_name -> furrow.controlstate.v1.Layout
-	30, // 38: furrow.controlstate.v1.Pipeline.consumers:type_name -> furrow.controlstate.v1.Consumers
-	6,  // 39: furrow.controlstate.v1.Pipeline.imports:type_name -> furrow.controlstate.v1.StateImport
-	17, // 40: furrow.controlstate.v1.Pipeline.consumer_deletions:type_name -> furrow.controlstate.v1.ConsumerDeletion
-	31, // 41: furrow.controlstate.v1.StageCode.stage:type_name -> furrow.v1.StageSpec
-	26, // 42: furrow.controlstate.v1.TaskList.members:type_name -> furrow.ident.v1.Member
-	24, // 43: furrow.controlstate.v1.TaskList.witness_sets:type_name -> furrow.controlstate.v1.TaskList.WitnessSet
-	25, // 44: furrow.controlstate.v1.TaskList.tasks:type_name -> furrow.controlstate.v1.TaskList.Task
-	26, // 45: furrow.controlstate.v1.Snapshot.voters:type_name -> furrow.ident.v1.Member
-	15, // 46: furrow.controlstate.v1.Snapshot.nodes:type_name -> furrow.controlstate.v1.Node
-	16, // 47: furrow.controlstate.v1.Snapshot.pipelines:type_name -> furrow.controlstate.v1.Pipeline
-	19, // 48: furrow.controlstate.v1.Snapshot.tasks:type_name -> furrow.controlstate.v1.TaskList
-	20, // 49: furrow.controlstate.v1.Snapshot.proposals:type_name -> furrow.controlstate.v1.ExecutedRequests
-	20, // 50: furrow.controlstate.v1.Snapshot.submissions:type_name -> furrow.controlstate.v1.ExecutedRequests
-	26, // 51: furrow.controlstate.v1.Snapshot.drained_members:type_name -> furrow.ident.v1.Member
-	26, // 52: furrow.controlstate.v1.Snapshot.spool_disks:type_name -> furrow.ident.v1.Member
-	9,  // 53: furrow.controlstate.v1.TaskList.Task.recovery:type_name -> furrow.controlstate.v1.Recovery
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	27, // 22: furrow.controlstate.v1.Operation.set_survey:type_name -> furrow.controlstate.v1.CellSurvey
+	28, // 23: furrow.controlstate.v1.Operation.set_cell:type_name -> furrow.controlstate.v1.SetCell
+	29, // 24: furrow.controlstate.v1.Operation.set_home:type_name -> furrow.controlstate.v1.SetHome
+	26, // 25: furrow.controlstate.v1.SetSpoolDisk.member:type_name -> furrow.ident.v1.Member
+	30, // 26: furrow.controlstate.v1.ReportConsumers.consumers:type_name -> furrow.controlstate.v1.InheritedConsumer
+	30, // 27: furrow.controlstate.v1.SetOrphanedConsumer.consumer:type_name -> furrow.controlstate.v1.InheritedConsumer
+	26, // 28: furrow.controlstate.v1.Admission.member:type_name -> furrow.ident.v1.Member
+	26, // 29: furrow.controlstate.v1.Assignment.owner:type_name -> furrow.ident.v1.Member
+	26, // 30: furrow.controlstate.v1.Recovery.complete_replicas:type_name -> furrow.ident.v1.Member
+	26, // 31: furrow.controlstate.v1.Recovery.former_replicas:type_name -> furrow.ident.v1.Member
+	9,  // 32: furrow.controlstate.v1.SetRecovery.recovery:type_name -> furrow.controlstate.v1.Recovery
+	26, // 33: furrow.controlstate.v1.SetDegraded.member:type_name -> furrow.ident.v1.Member
+	22, // 34: furrow.controlstate.v1.SetWitnesses.tasks:type_name -> furrow.controlstate.v1.SetWitnesses.Change
+	26, // 35: furrow.controlstate.v1.SetWitnesses.members:type_name -> furrow.ident.v1.Member
+	26, // 36: furrow.controlstate.v1.Node.member:type_name -> furrow.ident.v1.Member
+	23, // 37: furrow.controlstate.v1.Node.labels:type_name -> furrow.controlstate.v1.Node.LabelsEntry
+	31, // 38: furrow.controlstate.v1.Pipeline.spec:type_name -> furrow.v1.PipelineSpec
+	18, // 39: furrow.controlstate.v1.Pipeline.retired_code:type_name -> furrow.controlstate.v1.StageCode
+	32, // 40: furrow.controlstate.v1.Pipeline.layout:type_name -> furrow.controlstate.v1.Layout
+	33, // 41: furrow.controlstate.v1.Pipeline.consumers:type_name -> furrow.controlstate.v1.Consumers
+	6,  // 42: furrow.controlstate.v1.Pipeline.imports:type_name -> furrow.controlstate.v1.StateImport
+	17, // 43: furrow.controlstate.v1.Pipeline.consumer_deletions:type_name -> furrow.controlstate.v1.ConsumerDeletion
+	34, // 44: furrow.controlstate.v1.StageCode.stage:type_name -> furrow.v1.StageSpec
+	26, // 45: furrow.controlstate.v1.TaskList.members:type_name -> furrow.ident.v1.Member
+	24, // 46: furrow.controlstate.v1.TaskList.witness_sets:type_name -> furrow.controlstate.v1.TaskList.WitnessSet
+	25, // 47: furrow.controlstate.v1.TaskList.tasks:type_name -> furrow.controlstate.v1.TaskList.Task
+	26, // 48: furrow.controlstate.v1.Snapshot.voters:type_name -> furrow.ident.v1.Member
+	15, // 49: furrow.controlstate.v1.Snapshot.nodes:type_name -> furrow.controlstate.v1.Node
+	16, // 50: furrow.controlstate.v1.Snapshot.pipelines:type_name -> furrow.controlstate.v1.Pipeline
+	19, // 51: furrow.controlstate.v1.Snapshot.tasks:type_name -> furrow.controlstate.v1.TaskList
+	20, // 52: furrow.controlstate.v1.Snapshot.proposals:type_name -> furrow.controlstate.v1.ExecutedRequests
+	20, // 53: furrow.controlstate.v1.Snapshot.submissions:type_name -> furrow.controlstate.v1.ExecutedRequests
+	26, // 54: furrow.controlstate.v1.Snapshot.drained_members:type_name -> furrow.ident.v1.Member
+	26, // 55: furrow.controlstate.v1.Snapshot.spool_disks:type_name -> furrow.ident.v1.Member
+	27, // 56: furrow.controlstate.v1.Snapshot.surveys:type_name -> furrow.controlstate.v1.CellSurvey
+	9,  // 57: furrow.controlstate.v1.TaskList.Task.recovery:type_name -> furrow.controlstate.v1.Recovery
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_furrow_controlstate_v1_controlstate_proto_init() }
@@ -2818,6 +2905,7 @@ func file_furrow_controlstate_v1_controlstate_proto_init() {
 	if File_furrow_controlstate_v1_controlstate_proto != nil {
 		return
 	}
+	file_furrow_controlstate_v1_geography_proto_init()
 	file_furrow_controlstate_v1_layout_proto_init()
 	file_furrow_controlstate_v1_controlstate_proto_msgTypes[2].OneofWrappers = []any{
 		(*Operation_Join)(nil),
@@ -2848,6 +2936,9 @@ func file_furrow_controlstate_v1_controlstate_proto_init() {
 		(*Operation_SetSpoolDisk)(nil),
 		(*Operation_RecordConsumerDeletion)(nil),
 		(*Operation_SetFadeTimeoutMs)(nil),
+		(*Operation_SetSurvey)(nil),
+		(*Operation_SetCell)(nil),
+		(*Operation_SetHome)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
