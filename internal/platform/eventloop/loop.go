@@ -4,6 +4,7 @@ package eventloop
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"time"
 
@@ -11,33 +12,56 @@ import (
 	"furrow.example/furrow/internal/platform/timerqueue"
 )
 
+const (
+	// maxBatchTime is how long a busy loop postpones its descriptors and the callbacks of RunBeforeIdle.
+	maxBatchTime = time.Millisecond
+	// yieldTime is the age of a batch from which ShouldYield reports true.
+	yieldTime = 5 * time.Millisecond
+	// maxWaitTime fits the 32-bit seconds of a system timer.
+	maxWaitTime = 24 * time.Hour
+
+	noDeadline = time.Duration(math.MaxInt64)
+)
+
 // ErrStopped is returned by Call when the loop has ended.
 var ErrStopped = errors.New("event loop has stopped")
 
-// Loop runs posted events and timers, one at a time. It implements platform.Clock.
+// Loop runs posted events, timers and the handlers of descriptors, one at a time. It implements platform.Clock.
 type Loop struct {
 	origin   time.Time
 	wallTime func() time.Time
-	newTimer func(callback func()) wakeupTimer
+	poller   poller
 	timers   timerqueue.Queue
-	wakeup   chan struct{}
 	stopped  chan struct{}
+	// spareEvents is the array of the last batch, which the next one reuses.
+	spareEvents, idleCallbacks    []func()
+	batchStartTime, armedDeadline time.Duration
 
 	mutex  sync.Mutex
 	posted []func()
+	// isWaiting means that the next Post must wake the poller.
+	isWaiting bool
 }
 
-// New returns a loop whose calendar time comes from wallTime.
-func New(wallTime func() time.Time) *Loop {
-	return &Loop{origin: time.Now(), wallTime: wallTime, newTimer: newRuntimeTimer, wakeup: make(chan struct{}, 1), stopped: make(chan struct{})}
+// New returns a loop whose calendar time comes from wallTime. It needs no Close, and can run in the virtual time of
+// testing/synctest, but does not support WatchDescriptor.
+func New(wallTime func() time.Time) *Loop { return newLoop(wallTime, newChannelPoller()) }
+
+// Open is New for a loop that needs fewer wakeups, and supports WatchDescriptor on Linux.
+func Open(wallTime func() time.Time) (*Loop, error) {
+	opened, err := openSystemPoller()
+	if err != nil {
+		return nil, err
+	}
+	return newLoop(wallTime, opened), nil
 }
 
-// NewWithSystemTimer is New for a loop that needs fewer wakeups, and cannot run in the virtual time of testing/synctest.
-func NewWithSystemTimer(wallTime func() time.Time) *Loop {
-	l := New(wallTime)
-	l.newTimer = newSystemTimer
-	return l
+func newLoop(wallTime func() time.Time, poller poller) *Loop {
+	return &Loop{origin: time.Now(), wallTime: wallTime, poller: poller, stopped: make(chan struct{})}
 }
+
+// Close releases the descriptors of a loop that is not running.
+func (l *Loop) Close() error { return l.poller.close() }
 
 // Now returns the monotonic time since New. Any goroutine may call it.
 func (l *Loop) Now() time.Duration { return time.Since(l.origin) }
@@ -50,18 +74,30 @@ func (l *Loop) AfterFunc(delay time.Duration, callback func()) platform.Timer {
 	return l.timers.Add(l.Now()+max(0, delay), callback)
 }
 
+// WatchDescriptor runs onReadable on the loop whenever descriptor has new input, until it is closed. It is edge-triggered,
+// so onReadable must consume all input or post an event that does. It must be called on the loop, or before Run. It
+// returns errors.ErrUnsupported unless the loop comes from Open on Linux.
+func (l *Loop) WatchDescriptor(descriptor int, onReadable func()) error {
+	return l.poller.watchDescriptor(descriptor, onReadable)
+}
+
+// RunBeforeIdle runs callback once when no other event is ready, or after maxBatchTime. So one system call can serve a
+// whole chain of events. It must be called on the loop, or before Run.
+func (l *Loop) RunBeforeIdle(callback func()) { l.idleCallbacks = append(l.idleCallbacks, callback) }
+
+// ShouldYield reports whether an event that works through a queue should post the rest, so that descriptors and timers
+// get their turn. It must be called on the loop.
+func (l *Loop) ShouldYield() bool { return l.Now()-l.batchStartTime >= yieldTime }
+
 // Post queues event from any goroutine. It never blocks, so each caller bounds what it has outstanding.
 func (l *Loop) Post(event func()) {
 	l.mutex.Lock()
 	l.posted = append(l.posted, event)
+	wasWaiting := l.isWaiting
+	l.isWaiting = false
 	l.mutex.Unlock()
-	l.wake()
-}
-
-func (l *Loop) wake() {
-	select {
-	case l.wakeup <- struct{}{}:
-	default:
+	if wasWaiting {
+		l.poller.wake()
 	}
 }
 
@@ -82,44 +118,81 @@ func (l *Loop) Call(ctx context.Context, event func()) error {
 	}
 }
 
-// Run processes events until ctx ends. Posted events precede timers, so that a timeout never expires while the
-// awaited message is already queued.
+// Run processes events until ctx ends. Descriptors and posted events precede timers, so that a timeout never expires
+// while the awaited message is already queued.
 func (l *Loop) Run(ctx context.Context) {
 	defer close(l.stopped)
-	defer context.AfterFunc(ctx, l.wake)()
-	timer := l.newTimer(l.wake)
-	defer timer.close()
-	l.wake()
-
-	var events []func()
-	var armedDeadline time.Duration
-	for ctx.Err() == nil {
-		<-l.wakeup
+	defer context.AfterFunc(ctx, func() { l.Post(func() {}) })()
+	l.poller.run(func() (isDone bool) {
 		l.mutex.Lock()
-		events, l.posted = l.posted, events[:0]
+		l.isWaiting = false
 		l.mutex.Unlock()
-		for _, event := range events {
-			event()
+		for ctx.Err() == nil {
+			if l.runBatch() && l.prepareWait() {
+				return ctx.Err() != nil
+			}
 		}
-		clear(events)
-
-		deadline, found := l.runExpiredTimers()
-		switch now := l.Now(); {
-		case !found:
-		case deadline <= now:
-			l.wake()
-		case deadline != armedDeadline:
-			armedDeadline = deadline
-			timer.setDelay(deadline - now)
-		}
-	}
+		return true
+	})
 }
 
-// runExpiredTimers runs the timers that had expired when it was called, and returns the next deadline.
-func (l *Loop) runExpiredTimers() (deadline time.Duration, found bool) {
-	for now := l.Now(); ; l.timers.RunNext() {
-		if deadline, found = l.timers.NextDeadline(); !found || deadline > now {
-			return deadline, found
+// runBatch polls the descriptors once, and runs events until none is ready or maxBatchTime has passed. It reports whether
+// none is ready.
+func (l *Loop) runBatch() (isIdle bool) {
+	l.batchStartTime = l.Now()
+	l.poller.handleDescriptors()
+	for now := l.batchStartTime; !isIdle && now-l.batchStartTime < maxBatchTime; {
+		l.mutex.Lock()
+		events := l.posted
+		l.posted = l.spareEvents
+		l.mutex.Unlock()
+		l.runEvents(events)
+		// A timer that has expired during a long event waits for the next poll.
+		for expiry := min(l.Now(), l.batchStartTime+maxBatchTime); l.findDeadline() <= expiry; {
+			l.timers.RunNext()
 		}
+		now = l.Now()
+		isIdle = l.findDeadline() > now && !l.hasPostedEvents()
 	}
+	callbacks := l.idleCallbacks
+	l.idleCallbacks = l.spareEvents
+	l.runEvents(callbacks)
+	return isIdle
+}
+
+func (l *Loop) runEvents(events []func()) {
+	for _, event := range events {
+		event()
+	}
+	clear(events)
+	l.spareEvents = events[:0]
+}
+
+func (l *Loop) hasPostedEvents() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.posted) > 0
+}
+
+func (l *Loop) findDeadline() time.Duration {
+	if deadline, found := l.timers.NextDeadline(); found {
+		return deadline
+	}
+	return noDeadline
+}
+
+// prepareWait sets the poller's timer, unless it finds an event that is ready and reports false.
+func (l *Loop) prepareWait() bool {
+	deadline, now := l.findDeadline(), l.Now()
+	if deadline <= now || len(l.idleCallbacks) > 0 {
+		return false
+	}
+	if deadline = min(deadline, now+maxWaitTime); deadline != l.armedDeadline {
+		l.armedDeadline = deadline
+		l.poller.setTimer(deadline - now)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isWaiting = len(l.posted) == 0
+	return l.isWaiting
 }

@@ -73,9 +73,9 @@ func Run(ctx context.Context, config Config) error {
 
 // runIncarnation updates config.previousAdvertise.
 func runIncarnation(ctx context.Context, config *Config, credentials *pki.Credentials) (err error) {
-	d := &Daemon{config: *config, credentials: credentials, Loop: eventloop.NewWithSystemTimer(config.System.WallTime)}
+	d := &Daemon{config: *config, credentials: credentials}
 	defer func() { err = errors.Join(err, d.closeResources()) }()
-	for _, start := range []func() error{d.lockDataDirectory, d.openSockets, d.openStore, d.startNode, d.startAPI} {
+	for _, start := range []func() error{d.openLoop, d.lockDataDirectory, d.openSockets, d.openStore, d.startNode, d.startAPI} {
 		if err := start(); err != nil {
 			return err
 		}
@@ -115,6 +115,13 @@ func runIncarnation(ctx context.Context, config *Config, credentials *pki.Creden
 func (d *Daemon) closeResources() (err error) {
 	for _, resource := range slices.Backward(d.resources) {
 		err = errors.Join(err, ignoreClosed(resource.Close()))
+	}
+	return err
+}
+
+func (d *Daemon) openLoop() (err error) {
+	if d.Loop, err = eventloop.Open(d.config.System.WallTime); err == nil {
+		d.resources = append(d.resources, d.Loop)
 	}
 	return err
 }
