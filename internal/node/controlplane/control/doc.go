@@ -12,6 +12,7 @@
 //   - requester retries a request until the local view has executed it, and decides which error is truthful.
 //   - batcher combines requests into consensus commands; pusher sends assignments straight to their new owners.
 //   - uplink keeps a parent in the tree, or searches for one; addressBook tells the network where nodes listen.
+//   - referrer sends the nodes that search for a parent on to this node's children, when too many arrive together.
 //   - adoptionCheck selects the cluster of a node with an empty disk.
 //   - publisher serves entries and snapshots; fetcher applies them and requests what is missing.
 //   - joiner proposes this node's Join whenever the view lacks it.

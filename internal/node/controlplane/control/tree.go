@@ -15,6 +15,8 @@ const (
 	fanout = 8
 	// maxChildCount keeps a long-lived node from collecting the children of all those that leave.
 	maxChildCount = 2 * fanout
+	// maxDepth exceeds the depth of a tree that 10,000 nodes have formed by referrals.
+	maxDepth = 8
 )
 
 // computeLevel returns the depth of member in the dissemination tree. Voters have level 0, and each further

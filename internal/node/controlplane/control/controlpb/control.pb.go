@@ -678,7 +678,11 @@ type PollReply struct {
 	// The voters that told the sender another address than the one in their record.
 	MovedVoters []*PollReply_Address `protobuf:"bytes,4,rep,name=moved_voters,json=movedVoters,proto3" json:"moved_voters,omitempty"`
 	// The sender serves the receiver, but has too many children, so the receiver should find another parent.
-	IsFull        bool `protobuf:"varint,5,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
+	IsFull bool `protobuf:"varint,5,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
+	// The address of a child of the sender, which the receiver of this reply to a search should poll instead of using the sender.
+	Referral string `protobuf:"bytes,6,opt,name=referral,proto3" json:"referral,omitempty"`
+	// The number of nodes in the sender's chain of parents, with the sender and the voter. 0 if that is unknown.
+	Depth         uint32 `protobuf:"varint,7,opt,name=depth,proto3" json:"depth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -746,6 +750,20 @@ func (x *PollReply) GetIsFull() bool {
 		return x.IsFull
 	}
 	return false
+}
+
+func (x *PollReply) GetReferral() string {
+	if x != nil {
+		return x.Referral
+	}
+	return ""
+}
+
+func (x *PollReply) GetDepth() uint32 {
+	if x != nil {
+		return x.Depth
+	}
+	return 0
 }
 
 // Fetch asks for everything after position. The reply is Entries, or the first Chunk of a snapshot.
@@ -1419,13 +1437,15 @@ const file_furrow_control_v1_control_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\v2\x1b.furrow.control.v1.PositionR\bposition\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x19\n" +
 	"\bis_child\x18\x03 \x01(\bR\aisChild\x12\x1b\n" +
-	"\tis_search\x18\x04 \x01(\bR\bisSearch\"\x9c\x02\n" +
+	"\tis_search\x18\x04 \x01(\bR\bisSearch\"\xce\x02\n" +
 	"\tPollReply\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.furrow.control.v1.PositionR\bposition\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
 	"\fis_connected\x18\x03 \x01(\bR\visConnected\x12G\n" +
 	"\fmoved_voters\x18\x04 \x03(\v2$.furrow.control.v1.PollReply.AddressR\vmovedVoters\x12\x17\n" +
-	"\ais_full\x18\x05 \x01(\bR\x06isFull\x1a7\n" +
+	"\ais_full\x18\x05 \x01(\bR\x06isFull\x12\x1a\n" +
+	"\breferral\x18\x06 \x01(\tR\breferral\x12\x14\n" +
+	"\x05depth\x18\a \x01(\rR\x05depth\x1a7\n" +
 	"\aAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"@\n" +
