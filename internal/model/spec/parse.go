@@ -65,7 +65,7 @@ func Parse(source []byte) (*File, error) {
 
 var stageKeys = []string{
 	"name", "inputs", "handler", "command", "artifact", "artifacts", "parallelism", "constraints", "resources", "standby", "config",
-	"checkpoint", "max_attempts", "retry_delay", "on_failure", "timeout", "replays_revision", "secrets",
+	"checkpoint", "max_attempts", "retry_delay", "on_failure", "timeout", "replays_revision", "placement", "secrets",
 }
 
 func (f *File) addStage(stage fields) {
@@ -76,7 +76,6 @@ func (f *File) addStage(stage fields) {
 		Handler:             stage.getText("handler"),
 		Command:             stage.getTextList("command"),
 		Parallelism:         parseField(stage, "parallelism", "a whole number from 1 to 1024", parseCount),
-		Constraints:         stage.getTextMap("constraints"),
 		Cpu:                 parseField(resources, "cpu", "a number of cores, such as 0.5", parseCores),
 		MemoryBytes:         parseField(resources, "memory", "a size, such as 256MiB", ParseSize),
 		Standby:             parseField(stage, "standby", "true or false", parseBoolean),
@@ -89,6 +88,7 @@ func (f *File) addStage(stage fields) {
 		ReplaysRevision:     uint64(parseField(stage, "replays_revision", "a revision of the pipeline", parseCount)),
 	}
 	f.Pipeline.Stages = append(f.Pipeline.Stages, parsed)
+	addPlacement(stage, parsed)
 	f.addArtifacts(stage, parsed)
 	f.addSecrets(stage, parsed)
 }

@@ -51,6 +51,10 @@ func CheckRewiring(current, updated *furrowv1.PipelineSpec) error {
 		if after == nil {
 			continue
 		}
+		if before.Placement != after.Placement {
+			return errcode.New(errcode.InvalidSpec, "stage %q: placement changes, but state and messages cannot move between per-node and "+
+				"replicated tasks; add a stage with another name instead", before.Name)
+		}
 		if (len(before.Inputs) == 0) != (len(after.Inputs) == 0) {
 			return errcode.New(errcode.InvalidSpec, "stage %q: inputs change from %v to %v, but the positions of producers cannot move "+
 				"to another stage; add a source stage with another name instead", before.Name, before.Inputs, after.Inputs)

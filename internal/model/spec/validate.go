@@ -77,7 +77,7 @@ func normalizePipeline(pipeline *furrowv1.PipelineSpec) *violation {
 	for index, stage := range pipeline.Stages {
 		found := checkName(stage.GetName())
 		if found == nil {
-			found = cmp.Or(checkEdges(pipeline, index), checkCode(stage), checkQuantities(stage), checkSecrets(stage), checkEncoding(stage))
+			found = cmp.Or(checkEdges(pipeline, index), checkCode(stage), checkQuantities(stage), checkPlacement(stage), checkSecrets(stage), checkEncoding(stage))
 		}
 		if found != nil {
 			return found.attachStage(index, stage)
@@ -88,6 +88,11 @@ func normalizePipeline(pipeline *furrowv1.PipelineSpec) *violation {
 		}
 		stage.MaxAttempts = cmp.Or(stage.MaxAttempts, defaultMaxAttempts)
 		stage.TimeoutMs = cmp.Or(stage.TimeoutMs, uint64(defaultTimeout.Milliseconds()))
+	}
+	for index, stage := range pipeline.Stages {
+		if found := checkPerNodeInputs(pipeline, stage); found != nil {
+			return found.attachStage(index, stage)
+		}
 	}
 	if cycle := findCycle(pipeline); cycle != nil {
 		index, _ := FindStage(pipeline, cycle[0])

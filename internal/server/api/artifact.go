@@ -127,7 +127,9 @@ func (s *server) prepareArtifacts(ctx context.Context, definition *furrowv1.Pipe
 		for _, entry := range entries {
 			entry.DiskBytes = sizes[entry.GetHash()].CountDiskBytes()
 		}
-		if err := checkArtifactSpace(nodes, &furrowv1.StageSpec{Name: stage.GetName(), Constraints: stage.GetConstraints(), Artifacts: entries}); err != nil {
+		if err := checkArtifactSpace(nodes, &furrowv1.StageSpec{
+			Name: stage.GetName(), Constraints: stage.GetConstraints(), ConstraintLists: stage.GetConstraintLists(), Artifacts: entries,
+		}); err != nil {
 			return nil, err
 		}
 	}
@@ -157,7 +159,7 @@ func checkArtifactSpace(nodes []*controlstate.Node, stage *furrowv1.StageSpec) e
 	for _, node := range nodes {
 		if node.MeetsConstraints(stage) {
 			return nil
-		} else if node.HasLabels(stage.GetConstraints()) && spec.SupportsArchitecture(stage, node.Architecture) && (largest == nil || node.DiskLimit > largest.DiskLimit) {
+		} else if node.HasLabels(stage) && spec.SupportsArchitecture(stage, node.Architecture) && (largest == nil || node.DiskLimit > largest.DiskLimit) {
 			largest = node
 		}
 	}

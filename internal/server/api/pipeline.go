@@ -34,6 +34,9 @@ func (s *server) SubmitPipeline(
 	if err := spec.CheckReplayedRevisions(definition, 0); err != nil {
 		return nil, err
 	}
+	if err := s.checkPlacementKeys(ctx, definition); err != nil {
+		return nil, err
+	}
 	if err := s.checkFootprint(ctx, definition); err != nil {
 		return nil, err
 	}

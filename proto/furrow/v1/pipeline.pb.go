@@ -21,6 +21,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Placement says where the tasks of a stage run.
+type Placement int32
+
+const (
+	// The scheduler places each task, and its log is on three nodes.
+	Placement_PLACEMENT_UNSPECIFIED Placement = 0
+	// One task runs on each node that meets the constraints, and processes that node's input without any peer.
+	Placement_PLACEMENT_PER_NODE Placement = 1
+)
+
+// Enum value maps for Placement.
+var (
+	Placement_name = map[int32]string{
+		0: "PLACEMENT_UNSPECIFIED",
+		1: "PLACEMENT_PER_NODE",
+	}
+	Placement_value = map[string]int32{
+		"PLACEMENT_UNSPECIFIED": 0,
+		"PLACEMENT_PER_NODE":    1,
+	}
+)
+
+func (x Placement) Enum() *Placement {
+	p := new(Placement)
+	*p = x
+	return p
+}
+
+func (x Placement) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Placement) Descriptor() protoreflect.EnumDescriptor {
+	return file_furrow_v1_pipeline_proto_enumTypes[0].Descriptor()
+}
+
+func (Placement) Type() protoreflect.EnumType {
+	return &file_furrow_v1_pipeline_proto_enumTypes[0]
+}
+
+func (x Placement) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Placement.Descriptor instead.
+func (Placement) EnumDescriptor() ([]byte, []int) {
+	return file_furrow_v1_pipeline_proto_rawDescGZIP(), []int{0}
+}
+
 // PipelineSpec is a pipeline definition: a directed acyclic graph of stages.
 type PipelineSpec struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -234,6 +283,10 @@ type StageSpec struct {
 	Parallelism uint32 `protobuf:"varint,6,opt,name=parallelism,proto3" json:"parallelism,omitempty"`
 	// The labels that a node must have to run a task of this stage.
 	Constraints map[string]string `protobuf:"bytes,7,rep,name=constraints,proto3" json:"constraints,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Further labels, of which a node must have one of several values. It requires protocol version 4.
+	ConstraintLists map[string]*LabelValues `protobuf:"bytes,211,rep,name=constraint_lists,json=constraintLists,proto3" json:"constraint_lists,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// It requires protocol version 4.
+	Placement Placement `protobuf:"varint,210,opt,name=placement,proto3,enum=furrow.v1.Placement" json:"placement,omitempty"`
 	// The cores reserved for each task.
 	Cpu float64 `protobuf:"fixed64,8,opt,name=cpu,proto3" json:"cpu,omitempty"`
 	// The memory reserved for each task, and the limit of a subprocess task.
@@ -350,6 +403,20 @@ func (x *StageSpec) GetConstraints() map[string]string {
 	return nil
 }
 
+func (x *StageSpec) GetConstraintLists() map[string]*LabelValues {
+	if x != nil {
+		return x.ConstraintLists
+	}
+	return nil
+}
+
+func (x *StageSpec) GetPlacement() Placement {
+	if x != nil {
+		return x.Placement
+	}
+	return Placement_PLACEMENT_UNSPECIFIED
+}
+
 func (x *StageSpec) GetCpu() float64 {
 	if x != nil {
 		return x.Cpu
@@ -434,6 +501,51 @@ func (x *StageSpec) GetMinSubprocessVersion() uint32 {
 	return 0
 }
 
+// LabelValues lists the accepted values of one label.
+type LabelValues struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Values        []string               `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LabelValues) Reset() {
+	*x = LabelValues{}
+	mi := &file_furrow_v1_pipeline_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LabelValues) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LabelValues) ProtoMessage() {}
+
+func (x *LabelValues) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_v1_pipeline_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LabelValues.ProtoReflect.Descriptor instead.
+func (*LabelValues) Descriptor() ([]byte, []int) {
+	return file_furrow_v1_pipeline_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LabelValues) GetValues() []string {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
 // ArtifactSpec places one uploaded file or directory in the working directory of a stage.
 type ArtifactSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -451,7 +563,7 @@ type ArtifactSpec struct {
 
 func (x *ArtifactSpec) Reset() {
 	*x = ArtifactSpec{}
-	mi := &file_furrow_v1_pipeline_proto_msgTypes[4]
+	mi := &file_furrow_v1_pipeline_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +575,7 @@ func (x *ArtifactSpec) String() string {
 func (*ArtifactSpec) ProtoMessage() {}
 
 func (x *ArtifactSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_pipeline_proto_msgTypes[4]
+	mi := &file_furrow_v1_pipeline_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +588,7 @@ func (x *ArtifactSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArtifactSpec.ProtoReflect.Descriptor instead.
 func (*ArtifactSpec) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_pipeline_proto_rawDescGZIP(), []int{4}
+	return file_furrow_v1_pipeline_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ArtifactSpec) GetHash() string {
@@ -526,7 +638,7 @@ const file_furrow_v1_pipeline_proto_rawDesc = "" +
 	"hasResults\x12(\n" +
 	"\x10has_dead_letters\x18\x05 \x01(\bR\x0ehasDeadLetters\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x06 \x01(\bR\tisDeleted\"\xc7\a\n" +
+	"is_deleted\x18\x06 \x01(\bR\tisDeleted\"\xaf\t\n" +
 	"\tStageSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06inputs\x18\x02 \x03(\tR\x06inputs\x12\x18\n" +
@@ -535,7 +647,9 @@ const file_furrow_v1_pipeline_proto_rawDesc = "" +
 	"\bartifact\x18\x05 \x01(\tR\bartifact\x126\n" +
 	"\tartifacts\x18\xc8\x01 \x03(\v2\x17.furrow.v1.ArtifactSpecR\tartifacts\x12 \n" +
 	"\vparallelism\x18\x06 \x01(\rR\vparallelism\x12G\n" +
-	"\vconstraints\x18\a \x03(\v2%.furrow.v1.StageSpec.ConstraintsEntryR\vconstraints\x12\x10\n" +
+	"\vconstraints\x18\a \x03(\v2%.furrow.v1.StageSpec.ConstraintsEntryR\vconstraints\x12U\n" +
+	"\x10constraint_lists\x18\xd3\x01 \x03(\v2).furrow.v1.StageSpec.ConstraintListsEntryR\x0fconstraintLists\x123\n" +
+	"\tplacement\x18\xd2\x01 \x01(\x0e2\x14.furrow.v1.PlacementR\tplacement\x12\x10\n" +
 	"\x03cpu\x18\b \x01(\x01R\x03cpu\x12!\n" +
 	"\fmemory_bytes\x18\t \x01(\x04R\vmemoryBytes\x12\x18\n" +
 	"\astandby\x18\n" +
@@ -553,19 +667,27 @@ const file_furrow_v1_pipeline_proto_rawDesc = "" +
 	"\x16min_subprocess_version\x18\xb4\x01 \x01(\rR\x14minSubprocessVersion\x1a>\n" +
 	"\x10ConstraintsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a9\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aZ\n" +
+	"\x14ConstraintListsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.furrow.v1.LabelValuesR\x05value:\x028\x01\x1a9\n" +
 	"\vConfigEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
 	"\fSecretsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"k\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"%\n" +
+	"\vLabelValues\x12\x16\n" +
+	"\x06values\x18\x01 \x03(\tR\x06values\"k\n" +
 	"\fArtifactSpec\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\tR\x04hash\x12\x14\n" +
 	"\x05mount\x18\x02 \x01(\tR\x05mount\x12\x12\n" +
 	"\x04arch\x18\x03 \x01(\tR\x04arch\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\x04 \x01(\x03R\tdiskBytesB0Z.furrow.example/furrow/proto/furrow/v1;furrowv1b\x06proto3"
+	"disk_bytes\x18\x04 \x01(\x03R\tdiskBytes*>\n" +
+	"\tPlacement\x12\x19\n" +
+	"\x15PLACEMENT_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12PLACEMENT_PER_NODE\x10\x01B0Z.furrow.example/furrow/proto/furrow/v1;furrowv1b\x06proto3"
 
 var (
 	file_furrow_v1_pipeline_proto_rawDescOnce sync.Once
@@ -579,29 +701,36 @@ func file_furrow_v1_pipeline_proto_rawDescGZIP() []byte {
 	return file_furrow_v1_pipeline_proto_rawDescData
 }
 
-var file_furrow_v1_pipeline_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_furrow_v1_pipeline_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_furrow_v1_pipeline_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_furrow_v1_pipeline_proto_goTypes = []any{
-	(*PipelineSpec)(nil),   // 0: furrow.v1.PipelineSpec
-	(*PipelineLayout)(nil), // 1: furrow.v1.PipelineLayout
-	(*TaskGroup)(nil),      // 2: furrow.v1.TaskGroup
-	(*StageSpec)(nil),      // 3: furrow.v1.StageSpec
-	(*ArtifactSpec)(nil),   // 4: furrow.v1.ArtifactSpec
-	nil,                    // 5: furrow.v1.StageSpec.ConstraintsEntry
-	nil,                    // 6: furrow.v1.StageSpec.ConfigEntry
-	nil,                    // 7: furrow.v1.StageSpec.SecretsEntry
+	(Placement)(0),         // 0: furrow.v1.Placement
+	(*PipelineSpec)(nil),   // 1: furrow.v1.PipelineSpec
+	(*PipelineLayout)(nil), // 2: furrow.v1.PipelineLayout
+	(*TaskGroup)(nil),      // 3: furrow.v1.TaskGroup
+	(*StageSpec)(nil),      // 4: furrow.v1.StageSpec
+	(*LabelValues)(nil),    // 5: furrow.v1.LabelValues
+	(*ArtifactSpec)(nil),   // 6: furrow.v1.ArtifactSpec
+	nil,                    // 7: furrow.v1.StageSpec.ConstraintsEntry
+	nil,                    // 8: furrow.v1.StageSpec.ConstraintListsEntry
+	nil,                    // 9: furrow.v1.StageSpec.ConfigEntry
+	nil,                    // 10: furrow.v1.StageSpec.SecretsEntry
 }
 var file_furrow_v1_pipeline_proto_depIdxs = []int32{
-	3, // 0: furrow.v1.PipelineSpec.stages:type_name -> furrow.v1.StageSpec
-	2, // 1: furrow.v1.PipelineLayout.groups:type_name -> furrow.v1.TaskGroup
-	4, // 2: furrow.v1.StageSpec.artifacts:type_name -> furrow.v1.ArtifactSpec
-	5, // 3: furrow.v1.StageSpec.constraints:type_name -> furrow.v1.StageSpec.ConstraintsEntry
-	6, // 4: furrow.v1.StageSpec.config:type_name -> furrow.v1.StageSpec.ConfigEntry
-	7, // 5: furrow.v1.StageSpec.secrets:type_name -> furrow.v1.StageSpec.SecretsEntry
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4,  // 0: furrow.v1.PipelineSpec.stages:type_name -> furrow.v1.StageSpec
+	3,  // 1: furrow.v1.PipelineLayout.groups:type_name -> furrow.v1.TaskGroup
+	6,  // 2: furrow.v1.StageSpec.artifacts:type_name -> furrow.v1.ArtifactSpec
+	7,  // 3: furrow.v1.StageSpec.constraints:type_name -> furrow.v1.StageSpec.ConstraintsEntry
+	8,  // 4: furrow.v1.StageSpec.constraint_lists:type_name -> furrow.v1.StageSpec.ConstraintListsEntry
+	0,  // 5: furrow.v1.StageSpec.placement:type_name -> furrow.v1.Placement
+	9,  // 6: furrow.v1.StageSpec.config:type_name -> furrow.v1.StageSpec.ConfigEntry
+	10, // 7: furrow.v1.StageSpec.secrets:type_name -> furrow.v1.StageSpec.SecretsEntry
+	5,  // 8: furrow.v1.StageSpec.ConstraintListsEntry.value:type_name -> furrow.v1.LabelValues
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_pipeline_proto_init() }
@@ -614,13 +743,14 @@ func file_furrow_v1_pipeline_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_v1_pipeline_proto_rawDesc), len(file_furrow_v1_pipeline_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   8,
+			NumEnums:      1,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_furrow_v1_pipeline_proto_goTypes,
 		DependencyIndexes: file_furrow_v1_pipeline_proto_depIdxs,
+		EnumInfos:         file_furrow_v1_pipeline_proto_enumTypes,
 		MessageInfos:      file_furrow_v1_pipeline_proto_msgTypes,
 	}.Build()
 	File_furrow_v1_pipeline_proto = out.File

@@ -8,16 +8,9 @@ import (
 // MeetsConstraints reports whether the node has the labels that stage requires, and the architecture and the disk limit
 // that its artifacts require.
 func (n *Node) MeetsConstraints(stage *furrowv1.StageSpec) bool {
-	return n.HasLabels(stage.GetConstraints()) && spec.SupportsArchitecture(stage, n.Architecture) &&
+	return n.HasLabels(stage) && spec.SupportsArchitecture(stage, n.Architecture) &&
 		(n.DiskLimit == 0 || spec.CountArtifactDiskBytes(stage, n.Architecture) <= n.DiskLimit)
 }
 
-// HasLabels reports whether the node has each of labels.
-func (n *Node) HasLabels(labels map[string]string) bool {
-	for key, expected := range labels {
-		if value, found := n.Labels[key]; !found || value != expected {
-			return false
-		}
-	}
-	return true
-}
+// HasLabels reports whether the node has the labels that stage requires.
+func (n *Node) HasLabels(stage *furrowv1.StageSpec) bool { return spec.MatchesLabels(stage, n.Labels) }

@@ -111,9 +111,9 @@ func (p *Planner) FindUnmetRequirement(task *controlstate.Task, nodes []*control
 
 // SelectMatchingNodes returns those of nodes that meet the constraints and have the handler of stage, or else what they lack.
 func SelectMatchingNodes(nodes []*controlstate.Node, stage *furrowv1.StageSpec) (matching []*controlstate.Node, unmetRequirement string) {
-	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node *controlstate.Node) bool { return !node.HasLabels(stage.GetConstraints()) })
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node *controlstate.Node) bool { return !node.HasLabels(stage) })
 	if len(nodes) == 0 {
-		return nil, "the labels " + formatLabels(stage.GetConstraints())
+		return nil, "the labels " + formatLabels(spec.FormatConstraints(stage))
 	}
 	nodes = slices.DeleteFunc(nodes, func(node *controlstate.Node) bool { return !spec.SupportsArchitecture(stage, node.Architecture) })
 	if len(nodes) == 0 {
@@ -132,10 +132,10 @@ func SelectMatchingNodes(nodes []*controlstate.Node, stage *furrowv1.StageSpec) 
 }
 
 func formatQualifier(stage *furrowv1.StageSpec) string {
-	if len(stage.GetConstraints()) == 0 {
+	if !spec.HasConstraints(stage) {
 		return ""
 	}
-	return " together with the labels " + formatLabels(stage.GetConstraints())
+	return " together with the labels " + formatLabels(spec.FormatConstraints(stage))
 }
 
 func formatLabels(labels map[string]string) string {

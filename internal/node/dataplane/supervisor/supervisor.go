@@ -103,8 +103,8 @@ func (s *Supervisor) haltAsUnplaced() {
 // checkConstraints halts the task and reports false after an update that requires labels which this node lacks. Replaced
 // code first takes its checkpoint, so that the next owner need not run it.
 func (s *Supervisor) checkConstraints() bool {
-	stage := s.Env.GetStage()
-	if len(stage.GetConstraints())+len(stage.GetArtifacts()) == 0 {
+	stage := s.getCurrentCode().Stage
+	if !spec.HasConstraints(stage) && len(stage.GetArtifacts()) == 0 {
 		return true
 	}
 	node, found := s.Env.Control.State().Node(s.Env.Self.Name)

@@ -98,7 +98,7 @@ func (c *change) defineStage(stage *furrowv1.StageSpec) {
 		c.spec.Stages, c.history.Stages = append(c.spec.Stages, stage), append(c.history.Stages, &controlstatepb.StageLayout{})
 	}
 	if entry := spec.GetStage(c.spec, spec.FormatEntryName(stage)); entry != nil {
-		stage.Inputs, entry.Constraints = []string{entry.Name}, stage.Constraints
+		stage.Inputs, entry.Constraints, entry.ConstraintLists = []string{entry.Name}, stage.Constraints, stage.ConstraintLists
 	}
 }
 
