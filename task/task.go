@@ -67,12 +67,17 @@ type Context interface {
 	Epoch() uint64
 	// IsReplay reports whether the step has been logged before, so that its outputs are discarded.
 	IsReplay() bool
+	// OnCommit runs callback after the step has committed, between two later steps and in the order of the calls. It runs
+	// at most once: not in replay, and not if the instance ends first. It must not use the Context or the task's state.
+	// An error restarts the instance.
+	OnCommit(callback func() error)
 }
 
 // Task is the code of one partition of a stage. Its methods are never called concurrently. If it implements
 // io.Closer, Close is called when the instance ends.
 type Task interface {
 	// Process handles one message. After an error, the state is recovered and the message is retried.
+	// That uses an attempt, unless the error is or wraps a RetryError.
 	Process(ctx Context, message Message) error
 	// Snapshot writes the task's state.
 	Snapshot(w io.Writer) error

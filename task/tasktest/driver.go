@@ -55,7 +55,7 @@ func (d *Driver) startInstance() (executor.Traits, error) {
 }
 
 // Process gives the task the timers that are due and then message, and returns what it emitted. If the task returns an
-// error, its state is rolled back.
+// error, its state is rolled back. Otherwise the callbacks of Context.OnCommit run at once.
 func (d *Driver) Process(message task.Message) ([]Output, error) {
 	outputs, err := d.AdvanceTime(0)
 	if err != nil {
@@ -131,7 +131,9 @@ func listKeys(outputs []Output) (keys []string) {
 func (d *Driver) runStep(message task.Message, outputs []Output) ([]Output, error) {
 	d.stepCount++
 	step := executor.Step{Message: message, Time: d.now, Seed: d.stepCount, Epoch: 1, Entries: &d.entries}
+	var commitToken uint64
 	err := d.backend.Process([]executor.Step{step}, func(result executor.Result) error {
+		commitToken = result.CommitToken
 		step.IsReplay, step.Records = true, result.Records
 		d.loggedSteps, d.loggedKeys = append(d.loggedSteps, step), append(d.loggedKeys, listKeys(result.Outputs))
 		outputs = append(outputs, result.Outputs...)
@@ -150,5 +152,5 @@ func (d *Driver) runStep(message task.Message, outputs []Output) ([]Output, erro
 	if err != nil {
 		return outputs, cmp.Or(d.replayLog(), err)
 	}
-	return outputs, nil
+	return outputs, d.backend.RunCommitCallbacks([]uint64{commitToken})
 }

@@ -21,6 +21,8 @@ type Backend interface {
 	// Process runs steps in order and reports the result of each as soon as it is known. It stops at the first error,
 	// its own or that of report, and after a result with EndsBatch.
 	Process(steps []Step, report func(Result) error) error
+	// RunCommitCallbacks runs those of the results that have tokens, which ascend. It discards those of earlier results.
+	RunCommitCallbacks(tokens []uint64) error
 	// Snapshot writes the task's state. If needsRestore, the next call must be Restore with that snapshot.
 	Snapshot(w io.Writer) (needsRestore bool, err error)
 	// ComputeChecksum returns a checksum of the task's state, or 0 if it exceeds 1 MiB. The report of a batch's last step may call it.

@@ -17,8 +17,9 @@ import (
 type stepContext struct {
 	step *Step
 	// mutex lets the goroutines of a handler emit outputs, change timers and access entries concurrently.
-	mutex  sync.Mutex
-	result Result
+	mutex     sync.Mutex
+	result    Result
+	callbacks []func() error
 	// effectCount and effectBytes include the effects that result lacks if isTruncated.
 	effectCount uint64
 	effectBytes int64
@@ -75,6 +76,14 @@ func (c *stepContext) SetTimer(name string, delay time.Duration) {
 
 func (c *stepContext) CancelTimer(name string) {
 	appendEffect(c, &c.result.Timers, len(name), TimerChange{Name: name, IsCanceled: true})
+}
+
+func (c *stepContext) OnCommit(callback func() error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.step.IsReplay {
+		c.callbacks = append(c.callbacks, callback)
+	}
 }
 
 func (c *stepContext) Now() time.Time { return c.step.Time }

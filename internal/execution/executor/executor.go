@@ -49,6 +49,7 @@ type Traits struct {
 
 // Instance is a started task. Its methods are called on the event loop and run in call order; their callbacks run on
 // the event loop. After an error the instance's state is undefined, and only Close may be called.
+// The exception is a task.RetryError of a stateless or keyed task.
 type Instance interface {
 	// Restore replaces the task's state with snapshot.
 	Restore(snapshot StoredSnapshot, done func(error))
@@ -56,6 +57,8 @@ type Instance interface {
 	// results has the steps before it, and err describes the failure. Unless it is replayed, a batch with several
 	// timers must have no message, and the task must be stateful. The Limit of the first step applies to the batch.
 	Process(steps []Step, done func(results []Result, err error))
+	// RunCommitCallbacks reports that the steps whose results have tokens have committed, and that earlier ones never will.
+	RunCommitCallbacks(tokens []uint64, done func(error))
 	// Snapshot passes done the task's state, which done must close unless there is an error.
 	Snapshot(done func(snapshot *SnapshotBuffer, err error))
 	// InspectState reads the whole state, which takes about as long as a snapshot.
@@ -112,6 +115,8 @@ type Result struct {
 	IsSkipped bool
 	// EndsBatch means that the step has exhausted its Budget, and that the Backend runs no later one.
 	EndsBatch bool
+	// CommitToken is not 0 if the step has callbacks for Instance.RunCommitCallbacks.
+	CommitToken uint64
 }
 
 // RepeatsTimer reports whether the only timer change of r sets the timer name without a delay.

@@ -34,6 +34,9 @@ type inProcessBackend struct {
 	factory task.Factory
 	config  task.Config
 	task    task.Task
+	// stepCount counts the started steps, as the subprocess protocol does.
+	stepCount uint64
+	callbacks CommitCallbacks
 }
 
 func recoverPanic(err *error) {
@@ -69,18 +72,25 @@ func (b *inProcessBackend) Process(steps []Step, report func(Result) error) (err
 	defer recoverPanic(&err)
 	for index := range steps {
 		ctx := newStepContext(&steps[index])
+		b.stepCount++
 		if err := b.callHandler(ctx); err != nil {
 			return err
 		}
 		if err := ctx.getError(); err != nil {
 			return err
 		}
+		ctx.result.CommitToken = b.callbacks.Add(b.stepCount, ctx.callbacks...)
 		ctx.result.EndsBatch = ctx.step.Budget.AddResult(ctx.step, ctx.result)
 		if err := report(ctx.result); err != nil || ctx.result.EndsBatch {
 			return err
 		}
 	}
 	return nil
+}
+
+func (b *inProcessBackend) RunCommitCallbacks(tokens []uint64) (err error) {
+	defer recoverPanic(&err)
+	return b.callbacks.RunCommitCallbacks(tokens)
 }
 
 func (b *inProcessBackend) callHandler(ctx *stepContext) error {

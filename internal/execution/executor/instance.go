@@ -87,6 +87,12 @@ func (i *instance) Snapshot(done func(*SnapshotBuffer, error)) {
 	})
 }
 
+func (i *instance) RunCommitCallbacks(tokens []uint64, done func(error)) {
+	i.enqueueCall(func() {
+		i.callWithTimeout(done, func(watchdog) error { return i.backend.RunCommitCallbacks(tokens) })
+	})
+}
+
 func (i *instance) InspectState(done func(Inspection, error)) {
 	enqueueWithTimeout(i, i.backend.InspectState, done)
 }

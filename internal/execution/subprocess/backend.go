@@ -232,6 +232,9 @@ func (b *backend) readResult(step *executor.Step) (executor.Result, error) {
 	if err := b.answerEntryRequests(step.Entries); err != nil {
 		return executor.Result{}, err
 	}
+	if err := b.readRetry(); err != nil {
+		return executor.Result{}, err
+	}
 	maxBytes, d := maxResultBytes, &decoder{maxElementCount: task.MaxStepEffects}
 	if step.IsReplay { // The step has committed, possibly before there were limits.
 		maxBytes, d.maxElementCount = maxFrameBytes, 0
@@ -253,12 +256,18 @@ func (b *backend) readResult(step *executor.Step) (executor.Result, error) {
 	if hasSurplus {
 		return executor.Result{}, errSurplusResult
 	}
-	endsBatch := b.version >= limitVersion && d.readBool()
+	var flags uint64
+	if b.version >= limitVersion {
+		flags = d.readInteger(1)
+	}
+	endsBatch := flags&flagEndsBatch != 0
 	if endsBatch && step.Budget == nil {
 		return executor.Result{}, fmt.Errorf("%w: the task has ended a batch that has no limit", errProtocol)
 	}
 	result, err := decodeResult(d, b.traits.IsKeyed)
-	result.EndsBatch = endsBatch
+	if result.EndsBatch = endsBatch; flags&flagHasCallbacks != 0 {
+		result.CommitToken = b.stepCount
+	}
 	return result, err
 }
 

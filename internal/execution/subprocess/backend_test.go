@@ -39,6 +39,8 @@ func TestMain(m *testing.M) {
 	}
 }
 
+var committedPayloads []byte
+
 func executeCommand(ctx task.Context, count *int, message task.Message) error {
 	*count++
 	switch message.Key {
@@ -52,6 +54,17 @@ func executeCommand(ctx task.Context, count *int, message task.Message) error {
 		time.Sleep(time.Hour)
 	case "hang":
 		time.Sleep(time.Hour)
+	case "retry":
+		return &task.RetryError{Err: errors.New("no route"), Delay: 1500 * time.Millisecond}
+	case "commit":
+		ctx.OnCommit(func() error {
+			committedPayloads = append(committedPayloads, message.Payload...)
+			return nil
+		})
+	case "failing callback":
+		ctx.OnCommit(func() error { return errors.New("bad callback") })
+	case "committed":
+		ctx.Emit("", committedPayloads)
 	case "effects":
 		recorded, _ := ctx.Record(func() ([]byte, error) { return message.Payload, nil })
 		ctx.EmitTo("next", "", fmt.Appendf(nil, "%s %d %d maize", recorded, ctx.Now().Unix(), ctx.Epoch()))

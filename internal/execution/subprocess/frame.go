@@ -16,7 +16,8 @@ const (
 	protocolVersion = 4
 	// Results carry the number of their step from numberedVersion on.
 	numberedVersion = 3
-	// From limitVersion on, a Process request has the limit of its batch, and a result can end the batch.
+	// From limitVersion on, a Process request has the limit of its batch, and a result can end the batch, have
+	// commit callbacks, or be a retry.
 	limitVersion = 4
 	// maxUnlimitedSteps bounds a request of version 3, so that the node can apply the limit between two requests.
 	maxUnlimitedSteps = 16

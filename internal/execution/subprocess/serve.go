@@ -78,16 +78,9 @@ func (s *server) handleRequest(frameType byte, size int) error {
 			steps[index].Entries = s
 		}
 		var reply encoder
-		return s.backend.Process(steps, func(result executor.Result) error {
-			reply = reply[:0]
-			s.stepCount++
-			reply.writeUint64(s.stepCount)
-			if s.version >= limitVersion {
-				reply.writeBool(result.EndsBatch)
-			}
-			reply.writeResult(result, s.isKeyed)
-			return writeFrame(s.socket, frameResult, reply)
-		})
+		return s.sendRetry(s.backend.Process(steps, func(result executor.Result) error { return s.sendResult(&reply, result) }))
+	case frameCommit:
+		return s.runCommitCallbacks(body)
 	case frameSnapshot:
 		return s.sendSnapshot()
 	case frameInspect:
@@ -104,6 +97,27 @@ func (s *server) handleRequest(frameType byte, size int) error {
 		return s.replyUnlessFailed(frameChecksumValue, binary.LittleEndian.AppendUint32(nil, checksum), err)
 	}
 	return fmt.Errorf("%w: unknown frame type %q", errProtocol, frameType)
+}
+
+// sendResult reuses the memory of reply.
+func (s *server) sendResult(reply *encoder, result executor.Result) error {
+	*reply = (*reply)[:0]
+	s.stepCount++
+	reply.writeUint64(s.stepCount)
+	var flags byte
+	if result.EndsBatch {
+		flags |= flagEndsBatch
+	}
+	if result.CommitToken != 0 {
+		flags |= flagHasCallbacks
+	}
+	if s.version >= limitVersion {
+		*reply = append(*reply, flags)
+	} else if result.CommitToken != 0 {
+		return s.newCallbackVersionError()
+	}
+	reply.writeResult(result, s.isKeyed)
+	return writeFrame(s.socket, frameResult, *reply)
 }
 
 func (s *server) replyUnlessFailed(frameType byte, body []byte, err error) error {

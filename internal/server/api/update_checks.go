@@ -51,7 +51,7 @@ func (s *server) checkRetiredStages(ctx context.Context, current *controlstate.P
 			return err
 		}
 		for partition, status := range statuses {
-			isProcessing := slices.Contains([]taskstatus.State{taskstatus.Running, taskstatus.Paused, taskstatus.Blocked}, taskstatus.State(status.GetState()))
+			isProcessing := slices.Contains([]taskstatus.State{taskstatus.Running, taskstatus.Paused, taskstatus.Waiting, taskstatus.Blocked}, taskstatus.State(status.GetState()))
 			hasStarted := max(status.GetStatelessRevision(), status.GetKeyedRevision(), status.GetStatefulRevision()) >= current.GetCodeRevision(stageIndex)
 			if !isProcessing && (!hasStarted || taskstatus.State(status.GetState()) == taskstatus.Unplaced) {
 				code := s.selectRefusalCode(ctx, ident.NewTaskID(current.ID, stageIndex, partition), status)

@@ -108,7 +108,7 @@ func (c *nodeCollector) collectCluster(samples *sampleList) {
 
 func collectTasks(samples *sampleList, statuses []health.TaskStatus) {
 	stateCounts := map[taskstatus.State]float64{
-		taskstatus.Recovering: 0, taskstatus.Running: 0, taskstatus.Paused: 0, taskstatus.Blocked: 0,
+		taskstatus.Recovering: 0, taskstatus.Running: 0, taskstatus.Paused: 0, taskstatus.Waiting: 0, taskstatus.Blocked: 0,
 		taskstatus.DataUnavailable: 0, taskstatus.Failed: 0, taskstatus.ReplayDiverged: 0, taskstatus.Unplaced: 0,
 	}
 	var underReplicatedCount, backlogCount float64

@@ -595,7 +595,7 @@ type TaskStatus struct {
 	Node string `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
 	// Raised by each change of owner.
 	Epoch uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// "unplaced", "unreachable" (the owner did not answer), "recovering", "running", "paused", "blocked",
+	// "unplaced", "unreachable" (the owner did not answer), "recovering", "running", "paused", "waiting", "blocked",
 	// "data_unavailable", "failed" or "replay_diverged".
 	State  string `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
 	Reason string `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`

@@ -74,11 +74,24 @@ class Effects:
         self.timer_delays_ns: dict[str, int | None] = {}
         self.records: list[Record] = []
         self.writes: dict[str, bytes | None] = {}
+        self.commit_callbacks: list[Callable[[], object]] = []
         self.is_final = False
 
 
 class RecordError(Exception):
     """The function given to Context.record raised an exception, in this run or in the logged one."""
+
+
+class Retry(Exception):
+    """Raise this if the message must wait, as for an external system that is down.
+
+    The step's effects are discarded, and the message runs again without using an attempt. The task's status shows
+    reason. Without delay_seconds, the delay starts at 0.1 s and doubles up to 5 s.
+    """
+
+    def __init__(self, reason: object = "", *, delay_seconds: float = 0) -> None:
+        super().__init__(reason)
+        self.delay_seconds = delay_seconds
 
 
 class ReplayError(BaseException):
@@ -152,6 +165,17 @@ class Context:
     def cancel_timer(self, name: str) -> None:
         """Remove a timer, if it is set."""
         self._get_effects().timer_delays_ns[name] = None
+
+    def on_commit(self, callback: Callable[[], object]) -> None:
+        """Run callback after the step has committed, between two later steps and in the order of the calls.
+
+        It runs at most once: not in replay, and not if the instance ends first. It must not use the context or the
+        task's state. An exception restarts the instance.
+        """
+        if not callable(callback):
+            raise TypeError(f"callback must be a function, not {type(callback).__name__}")
+        if not self.is_replay:
+            self._get_effects().commit_callbacks.append(callback)
 
     def now(self) -> datetime:
         """Return the time, in UTC, at which this step was first run."""

@@ -11,13 +11,14 @@ import threading
 import time
 import traceback
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from types import FrameType
 from typing import Any
 
+from furrow._callbacks import run_callback
 from furrow._checksum import describe_runtime
-from furrow._context import Config, Effects, Message, Record, Step
+from furrow._context import Config, Effects, Message, Record, Retry, Step
 from furrow._instance import Definition, Instance
 from furrow._keyed import VALUE_NAME
 
@@ -35,8 +36,12 @@ _ENTRY_VALUE = struct.Struct("<?I")
 _TIMER = struct.Struct("<q?")
 _BATCH_LIMIT = struct.Struct("<QQ")
 _ZERO = _UINT32.pack(0)
-# A result starts with its step number and ends_batch. Earlier versions have a part of that.
-_RESULT_PREFIX = struct.Struct("<Q?")
+# A result starts with its step number and flags. Earlier versions have a part of that.
+_RESULT_PREFIX = struct.Struct("<QB")
+_HAS_CALLBACKS_FLAG = 2
+_RETRY_PREFIX = struct.Struct("<QQ")
+_MAX_RETRY_DELAY_SECONDS = 2**32
+_MAX_RETRY_TEXT_LENGTH = 2048
 _RESULT_PREFIX_BYTES = {3: 8, 4: 9}
 
 
@@ -49,6 +54,10 @@ class _Decoder:
         value: int = _UINT32.unpack_from(self._body, self._offset)[0]
         self._offset += 4
         return value
+
+    def read_step_numbers(self) -> tuple[int, ...]:
+        count = self.read_uint32()
+        return struct.unpack_from(f"<{count}Q", self._body, self._offset)
 
     def read_bytes(self) -> bytes:
         start = self._offset + 4
@@ -173,6 +182,7 @@ class _Server:
         self._later_steps: deque[Step] = deque()
         self._prefetched_values: dict[str, bytes | None] = {}
         self._is_request_incomplete = False
+        self._commit_callbacks: deque[tuple[int, list[Callable[[], object]]]] = deque()
 
     def _read_header(self) -> tuple[bytes, int]:
         header = self._reader.read(_HEADER.size)
@@ -234,7 +244,13 @@ class _Server:
         self._later_steps.extend(request.read_step() for _ in range(request.read_uint32()))
         while self._later_steps:
             step = self._later_steps.popleft()
-            effects = instance.run_step(step)
+            try:
+                effects = instance.run_step(step)
+            except Retry as retry:
+                if self._version < _LIMIT_VERSION:
+                    raise
+                self._send_retry(retry)
+                break
             self._check_requests_complete()
             if VALUE_NAME in effects.writes:
                 self._prefetched_values[step.message.key] = effects.writes[VALUE_NAME]
@@ -245,10 +261,35 @@ class _Server:
             ends_batch = timeout_ns > 0 and (remaining_bytes <= 0 or time.monotonic_ns() >= deadline_ns)
             if ends_batch:
                 self._later_steps.clear()
-            prefix = _RESULT_PREFIX.pack(self._step_count, ends_batch)[:prefix_bytes]
+            flags = self._keep_callbacks(effects) if effects.commit_callbacks else 0
+            prefix = _RESULT_PREFIX.pack(self._step_count, flags | ends_batch)[:prefix_bytes]
             self._write_parts(_HEADER.pack(b"p", prefix_bytes + size) + prefix, parts)
             del effects, parts  # Frees the outputs before the next step runs.
         self._prefetched_values.clear()
+
+    def _send_retry(self, retry: Retry) -> None:
+        self._check_requests_complete()
+        self._later_steps.clear()
+        self._step_count += 1
+        delay_ns = round(min(max(0, retry.delay_seconds), _MAX_RETRY_DELAY_SECONDS) * 1e9)
+        text = (str(retry) or str(retry.__context__ or "the handler has requested a retry"))[:_MAX_RETRY_TEXT_LENGTH]
+        encoded = text.encode("utf-8", "replace")
+        self.write_frame(b"w", _RETRY_PREFIX.pack(self._step_count, delay_ns), _UINT32.pack(len(encoded)), encoded)
+
+    def _keep_callbacks(self, effects: Effects) -> int:
+        """Return the flags of the result of the last step."""
+        if self._version < _LIMIT_VERSION:
+            raise RuntimeError(f"on_commit needs subprocess protocol {_LIMIT_VERSION}: upgrade the node")
+        self._commit_callbacks.append((self._step_count, effects.commit_callbacks))
+        return _HAS_CALLBACKS_FLAG
+
+    def _run_commit_callbacks(self, request: _Decoder) -> None:
+        for committed_number in request.read_step_numbers():
+            while self._commit_callbacks and self._commit_callbacks[0][0] <= committed_number:
+                step_number, callbacks = self._commit_callbacks.popleft()
+                for callback in callbacks if step_number == committed_number else ():
+                    run_callback(callback)
+        self.write_frame(b"a")
 
     def _restore_snapshot(self, instance: Instance, size: int) -> None:
         stream = io.BufferedReader(_BodyReader(self._reader, size))
@@ -270,6 +311,8 @@ class _Server:
             frame_type, size = self._read_header()
             if frame_type == b"P":
                 self._run_batch(instance, _Decoder(self._reader.read(size)))
+            elif frame_type == b"A":
+                self._run_commit_callbacks(_Decoder(self._reader.read(size)))
             elif frame_type == b"C":
                 instance.write_snapshot(_SnapshotWriter(self))
                 self.write_frame(b"k")

@@ -4,6 +4,7 @@ import io
 import random
 from typing import Any
 
+from furrow._callbacks import run_callback
 from furrow._context import START_TIMER, Config, Effects, Message, Output, Step, encode_payload
 from furrow._instance import Instance
 from furrow._keyed import KeyedState
@@ -43,7 +44,10 @@ class Driver:
         return self._instance.open_keyed_state(key)
 
     def process(self, payload: bytes | str, key: str = "", stage: str = "") -> list[Output]:
-        """Run the timers that are due and then one message. If the handler raises, the state is rolled back."""
+        """Run the timers that are due and then one message. If the handler raises, the state is rolled back.
+
+        Otherwise the callbacks of Context.on_commit run at once.
+        """
         return self.advance_time(0) + self._run_step(Message(key=key, payload=encode_payload(payload), stage=stage))
 
     def advance_time(self, seconds: float) -> list[Output]:
@@ -119,4 +123,6 @@ class Driver:
                 self._deadlines_ns.pop((key, name), None)
             else:
                 self._deadlines_ns[key, name] = self._time_ns + delay_ns
+        while effects.commit_callbacks:  # A replay has none, so the logged effects must not keep them.
+            run_callback(effects.commit_callbacks.pop(0))
         return effects.outputs

@@ -29,3 +29,20 @@ class DriverTest(unittest.TestCase):
             driver = Driver(furrow.stateful(create_state)(store_reading))
             driver.process("")
             self.assertRaisesRegex(AssertionError, "reached another state", driver.fail_over)
+
+    def test_commit_callback_runs_neither_after_a_retry_nor_in_replay(self):
+        committed = []
+
+        @furrow.stateful(list)
+        def upload(context, payloads, message):
+            payloads.append(message.payload)
+            context.on_commit(lambda: committed.append(message.payload))
+            if message.payload == b"down":
+                raise furrow.Retry("no route")
+
+        driver = Driver(upload)
+        driver.process("first")
+        self.assertRaisesRegex(furrow.Retry, "no route", driver.process, "down")
+        driver.fail_over()
+        self.assertEqual(committed, [b"first"])
+        self.assertEqual(driver.state, [b"first"])

@@ -5,6 +5,8 @@ import time
 
 import furrow
 
+committed = []
+
 
 @furrow.stateful(dict)
 def execute_command(context, state, message):
@@ -17,6 +19,14 @@ def execute_command(context, state, message):
     if message.key in ("allocate", "hang"):
         state["ballast"] = b"x" * (200 << 20 if message.key == "allocate" else 0)
         time.sleep(3600)
+    if message.key == "retry":
+        raise furrow.Retry("no route", delay_seconds=1.5)
+    if message.key == "commit":
+        context.on_commit(lambda: committed.append(message.payload))
+    if message.key == "failing callback":
+        context.on_commit(lambda: int("bad callback"))
+    if message.key == "committed":
+        context.emit("", b"".join(committed))
     if message.key == "effects":
         recorded = context.record(lambda: message.payload).decode()
         setting = context.config.settings["crop"]

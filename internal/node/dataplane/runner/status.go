@@ -81,7 +81,10 @@ func (t *runningTask) describeProgress(log replog.Status) taskstatus.Condition {
 	if t.router.HasEnded() {
 		return taskstatus.NewCondition(taskstatus.Running, "")
 	}
+	waiting, isWaiting := t.code.Stepper.DescribeRetries()
 	switch condition, isStarting := t.code.DescribeStart(t.inbox.IsExhausted); {
+	case isWaiting && !t.Pipeline.IsPaused && !t.throttle.IsBlocked(): // A stateful task also starts after each retry.
+		return waiting
 	case isStarting:
 		return condition
 	case t.Pipeline.IsPaused:

@@ -40,7 +40,7 @@ func (m *Machine) appendWhenAdmitted(outcome Outcome) {
 		snapshotBytes = outcome.Snapshot.CountFirstBytes()
 	}
 	size := admission.Batch{StartsWithTimer: first.Logged.GetTimer() != nil, IsStateful: m.needsReplay()}
-	size.CanRequeue = !size.StartsWithTimer && first.control == nil && outcome.Err == nil
+	size.CanRequeue = !size.StartsWithTimer && first.control == nil && outcome.Err == nil && first.Logged.Input != nil
 	for _, pending := range outcome.Completed {
 		size.AddStep(int64(stepcodec.GetMessageSize(pending.Message)), int64(pending.Logged.SizeVT())+keyedstate.MeasureWrites(pending.Writes), int64(snapshotBytes))
 	}
@@ -82,6 +82,7 @@ func (m *Machine) appendOutcome(outcome Outcome) {
 	case len(outcome.Completed) > 0:
 		m.appendBatch(outcome.Completed, outcome.HandlerTime-outcome.ChecksumTime)
 	}
+	m.scheduleCallbacks(outcome.Completed)
 	switch {
 	case outcome.Failed != nil:
 		m.appendFailure(outcome.Failed, outcome.Err)

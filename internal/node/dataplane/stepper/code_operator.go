@@ -89,7 +89,7 @@ func (o *codeOperator) encodeResults(batch []*Step, returned callResults, encode
 		outcome.Completed, outcome.ChecksumTime = append(outcome.Completed, pending), outcome.ChecksumTime+result.Evidence.ChecksumDuration
 		step := pending.Logged
 		step.Outputs, step.UnixNanoseconds, step.TokenOffset = o.encodeOutputs(result.Outputs), call.Time.UnixNano(), call.Epoch-o.Log.Epoch()
-		pending.repeatsTimer = result.RepeatsTimer(call.Message.Timer)
+		pending.repeatsTimer, pending.commitToken = result.RepeatsTimer(call.Message.Timer), result.CommitToken
 		encodeState(pending, call, result)
 		o.encodeTimers(step, call.Message.ID, result.Timers)
 	}

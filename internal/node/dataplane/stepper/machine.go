@@ -32,10 +32,14 @@ type Machine struct {
 	isInitialCheckpoint bool
 	// unannouncedBytes is the size of the inputs that a task without replay has consumed since its last urgent release.
 	unannouncedBytes int64
+	// callbackBatchCount counts the logged batches whose commit callbacks have yet to return.
+	callbackBatchCount int
+	isClosed           bool
 }
 
 // Close must precede the end of the instance.
 func (m *Machine) Close() {
+	m.isClosed = true
 	m.inputs.timers.alarm.Stop()
 	m.operator.Close()
 }
@@ -79,7 +83,10 @@ func (m *Machine) Advance(requiresCheckpoint bool, mustEnd func() bool) {
 		m.takeCheckpoint()
 	case requiresCheckpoint || m.isInitialCheckpoint && m.Retention.HasUnsentChunks():
 	case mustEnd():
-		m.host.RestartInstance()
+		if m.callbackBatchCount == 0 {
+			m.host.RestartInstance()
+		}
+	case m.isAwaitingRetry():
 	case !m.Env.Pipeline.IsPaused && limit.ByteCount > 0 && !m.Appender.HasQueuedEntries():
 		m.startBatch(limit)
 	}
@@ -137,6 +144,7 @@ func (m *Machine) runBatch(batch []*Step, limit executor.BatchLimit) {
 		}
 		m.inputs.trackRepeatingTimer(outcome.Completed)
 		m.inputs.returnSkipped(outcome.Skipped)
+		m.applyRetry(batch, &outcome)
 		m.appendWhenAdmitted(outcome)
 	})
 }

@@ -56,6 +56,8 @@ type Step struct {
 	repeatsTimer bool
 	// attemptCount is the number of failed attempts so far.
 	attemptCount uint32
+	// commitToken is that of the step's result.
+	commitToken uint64
 }
 
 // Outcome is the result of Operator.Run. Its zero value changes nothing.
@@ -70,6 +72,7 @@ type Outcome struct {
 	HandlerTime, ChecksumTime time.Duration
 
 	// Err ends the instance after the completed steps. It uses an attempt of Failed, unless that is nil.
+	// A task.RetryError instead delays the next Run, which starts with Failed.
 	Err    error
 	Failed *Step
 }

@@ -76,6 +76,7 @@ type Stepper struct {
 	interrupted interruptedBatch
 	// checksumlessRevision is the last revision whose code has failed to compute such a checksum, or 0.
 	checksumlessRevision uint64
+	retries              retrySeries
 }
 
 // New returns a Stepper.
@@ -87,6 +88,9 @@ func New(config Config) *Stepper {
 func (s *Stepper) StartMachine(host Host, instance *taskcode.Instance, backlog replay.Backlog) *Machine {
 	s.token.startInstance()
 	s.interrupted.followRevision(instance.Revision)
+	if s.retries.revision != s.Env.Pipeline.Revision {
+		s.retries = retrySeries{}
+	}
 	return &Machine{
 		Stepper: s, host: host, instance: instance, operator: s.newOperator(host, instance),
 		inputs: newInputSelector(s, instance), backlog: backlog, sizer: newBatchSizer(),

@@ -16,6 +16,7 @@ const (
 	Recovering      State = "recovering"
 	Running         State = "running"
 	Paused          State = "paused"
+	Waiting         State = "waiting"
 	Blocked         State = "blocked"
 	DataUnavailable State = "data_unavailable"
 	Failed          State = "failed"

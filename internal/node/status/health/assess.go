@@ -64,6 +64,11 @@ func assessTask(subject Subject, status TaskStatus) *furrowv1.Health {
 		health = subject.AssessUnowned(status.Reason)
 	case state == taskstatus.Paused:
 		return subject.AssessPaused()
+	case state == taskstatus.Waiting:
+		health = subject.newHealth(Late, status.Reason, "restore the external system, or correct the stage's settings or secrets; the task continues by itself")
+		if idleTime >= toleratedDelay {
+			health.State = Stalled
+		}
 	case status.isAwaitingArtifacts:
 		health = subject.newHealth(Late, status.Reason, "wait for the download; "+showStatus+" shows its progress")
 	case idleTime >= toleratedDelay:
