@@ -52,14 +52,24 @@ func (p *filePool) allocateSpares(spareCount int) error {
 			break
 		}
 	}
+	if p.keepSpares(spareCount) {
+		return nil
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.minSpareCount = min(p.minSpareCount, max(0, len(p.spares)-spareCount+reserveSegments))
 	missingBytes := int64(spareCount-len(p.spares)) * p.segmentBytes
 	if missingBytes > 0 && p.countFileBytes()+missingBytes > p.availableBytes && p.availableBytes+p.segmentBytes <= p.maxAvailableBytes {
 		return ErrSpaceLost
 	}
 	return nil
+}
+
+// keepSpares keeps spareCount spares from counting as idle, and reports whether they exist. It does not block.
+func (p *filePool) keepSpares(spareCount int) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.minSpareCount = min(p.minSpareCount, max(0, len(p.spares)-spareCount+reserveSegments))
+	return len(p.spares) >= spareCount
 }
 
 func (p *filePool) countSpares() int {

@@ -9,8 +9,8 @@ import (
 // A busy store keeps any buffer, because the sizes of its batches vary widely.
 const maxRetainedBufferBytes = 256 << 10
 
-// batch is the writes that share one fsync, or one for each segment that they touch. While the writer goroutine holds
-// a batch, the event loop only reads its data and extents.
+// batch is the writes that share one fsync, or one for each segment that they touch. While a batch is being
+// written, the event loop only reads its data and extents.
 type batch struct {
 	data    []byte
 	extents []extent
@@ -21,6 +21,8 @@ type batch struct {
 	payloadBytes              int
 	followsCompactableGarbage bool
 	requiredSpareCount        int
+	// err is the failure of an asynchronous commit, after which the batch must not be written again.
+	err error
 }
 
 // extent is the part of a batch's data that belongs in one segment. It ends where the next one starts.
@@ -56,6 +58,9 @@ func (b *batch) copyRecord(buffer []byte, source location) bool {
 
 // write makes the batch durable. Each segment is synced before the header of the next one is written.
 func (b *batch) write(ctx context.Context, pool *filePool) (err error) {
+	if b.err != nil {
+		return b.err
+	}
 	if err = pool.allocateSpares(b.requiredSpareCount); err != nil {
 		return err
 	}

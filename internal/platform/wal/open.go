@@ -28,6 +28,8 @@ const (
 // Options configures a Store.
 type Options struct {
 	FS vfs.FS
+	// Committer, if not nil, belongs to FS and saves most commits the writer goroutine. Close it before the store.
+	Committer vfs.Committer
 	// Directory must exist, and no other process may use it.
 	Directory string
 	// LimitBytes bounds the total size of the files.
@@ -112,6 +114,7 @@ func recoverStore(options Options, content *directoryContent) (*Store, error) {
 		damageListeners: map[platform.Space]func(platform.Stream, uint64){},
 		stateDamaged:    make(chan struct{}, 1),
 	}
+	store.onAsyncCommit = store.finishAsyncCommit
 	store.scrubber = startScrubber(store)
 	store.commitAlarm = platform.NewAlarm(options.Clock, store.startCommit)
 	for _, file := range content.unusedFiles {

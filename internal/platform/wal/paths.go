@@ -30,7 +30,12 @@ func openSegmentFile(fileSystem vfs.FS, path string) (*segmentFile, error) {
 
 // checkPath fails unless a start would open this file, at its full size. For a missing file, the error is fs.ErrNotExist.
 func (f *segmentFile) checkPath(fileSystem vfs.FS) error {
-	switch status, err := fileSystem.Stat(f.path); {
+	return f.checkStatus(fileSystem.Stat(f.path))
+}
+
+// checkStatus is checkPath for a result of vfs.FS.Stat.
+func (f *segmentFile) checkStatus(status vfs.FileStatus, err error) error {
+	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return fmt.Errorf("another program has deleted or moved a WAL file: %w", err)
 	case err != nil:

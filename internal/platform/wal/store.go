@@ -16,6 +16,7 @@ import (
 
 	"furrow.example/furrow/internal/base/decay"
 	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/platform/vfs"
 )
 
 const (
@@ -40,9 +41,11 @@ type Store struct {
 	paddingBytes int64
 	deferred     deferredWrites
 
-	// open collects writes, while the writer goroutine commits writing, which is empty if that goroutine is idle.
+	// open collects writes, while writing is being committed or is empty.
 	open, writing *batch
 	toWriter      chan *batch
+	// onAsyncCommit is finishAsyncCommit, allocated once.
+	onAsyncCommit func(vfs.FileStatus, error)
 	commitAlarm   *platform.Alarm
 	stats         Stats
 	recentBytes   decay.Sum
@@ -57,7 +60,8 @@ type Store struct {
 
 // Stats counts the work of a store since it was opened.
 type Stats struct {
-	CommitCount int64
+	// AsyncCommitCount is the part of CommitCount that Options.Committer has completed.
+	CommitCount, AsyncCommitCount int64
 	// WrittenBytes includes CompactedBytes and padding, but not the prewriting of files.
 	WrittenBytes   int64
 	CompactedBytes int64
@@ -217,7 +221,7 @@ func (s *Store) startSegment(previous *segment) *segment {
 	return started
 }
 
-// startCommit hands the open batch to the writer goroutine, if that is idle.
+// startCommit starts to write the open batch, unless another is being written.
 func (s *Store) startCommit() {
 	if len(s.writing.data) > 0 {
 		return
@@ -233,7 +237,7 @@ func (s *Store) startCommit() {
 	s.stats.WrittenBytes += int64(len(s.writing.data))
 	s.recentBytes.Add(int64(len(s.writing.data)), s.options.Clock.Now())
 	s.pool.isStoreBusy.Store(s.isBusy())
-	s.toWriter <- s.writing
+	s.dispatchCommit()
 }
 
 func (s *Store) isBusy() bool { return s.recentBytes.Value() >= busyBytesPerSecond }

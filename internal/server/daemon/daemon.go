@@ -127,8 +127,12 @@ func (d *Daemon) openLoop() (err error) {
 }
 
 func (d *Daemon) openStore() (err error) {
-	descriptorLimit := readDescriptorLimit()
+	descriptorLimit, committer := readDescriptorLimit(), d.openCommitter()
+	if committer != nil {
+		defer func() { d.resources = append(d.resources, committer) }() // It is closed before the store.
+	}
 	d.Store, err = wal.Open(wal.Options{
+		Committer:    committer,
 		FS:           d.config.System.FS,
 		Directory:    filepath.Join(d.config.DataDirectory, WALDirectoryName),
 		LimitBytes:   d.config.DiskLimit,

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
+
+	"furrow.example/furrow/internal/platform/vfs"
 )
 
 // WALDirectoryName is the subdirectory of the data directory that holds the WAL.
@@ -74,6 +76,19 @@ func checkNoForeignFiles(directory string) error {
 		}
 	}
 	return nil
+}
+
+// openCommitter returns nil if the system has no asynchronous fsync.
+func (d *Daemon) openCommitter() vfs.Committer {
+	opener, ok := d.config.System.FS.(vfs.CommitterOpener)
+	if !ok {
+		return nil
+	}
+	committer, err := opener.OpenCommitter(d.Loop)
+	if err != nil {
+		d.config.Logger.Info("asynchronous fsync is unavailable; commits use a thread, which needs more CPU", "reason", err)
+	}
+	return committer
 }
 
 // closeStore first restores the WAL files that are missing, because their descriptors may hold the only copy.

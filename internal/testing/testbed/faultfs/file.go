@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"furrow.example/furrow/internal/platform/vfs"
 )
@@ -32,8 +33,9 @@ type fileState struct {
 // file implements vfs.File.
 type file struct {
 	*fileState
-	fs      *FS
-	backing vfs.File
+	fs *FS
+	// system is the real file, and raw is its optimizeForTmpfs. backing is system with Config.WaitsInKernel, and otherwise raw.
+	system, raw, backing vfs.File
 }
 
 func (f *file) WriteAt(data []byte, offset int64) (int, error) {
@@ -91,25 +93,33 @@ func (f *file) Sync() error {
 	defer f.fs.finishSync()
 	f.syncMutex.Lock()
 	defer f.syncMutex.Unlock()
-	f.fs.mutex.Lock()
-	writes, size, delay := slices.Clone(f.unsynced), f.size, f.fs.conditions.SyncDelay
-	f.fs.mutex.Unlock()
-
+	writes, size, delay := f.captureUnsynced()
 	f.fs.waitForDevice(delay)
-	if err := errors.Join(f.flushWrites(writes, size), f.backing.Sync()); err != nil {
+	if err := errors.Join(f.flushWrites(f.backing, writes, size), f.backing.Sync()); err != nil {
 		return err
 	}
-	f.fs.mutex.Lock()
-	defer f.fs.mutex.Unlock()
-	f.fs.reportFlushedWrites(f.fileState)
+	f.reportSync()
 	return nil
 }
 
-func (f *file) flushWrites(writes []write, size int64) error {
+// captureUnsynced returns what an fsync that starts now covers, and its delay.
+func (f *file) captureUnsynced() (writes []write, size int64, delay time.Duration) {
+	f.fs.mutex.Lock()
+	defer f.fs.mutex.Unlock()
+	return slices.Clone(f.unsynced), f.size, f.fs.conditions.SyncDelay
+}
+
+func (f *file) reportSync() {
+	f.fs.mutex.Lock()
+	defer f.fs.mutex.Unlock()
+	f.fs.reportFlushedWrites(f.fileState)
+}
+
+func (f *file) flushWrites(target vfs.File, writes []write, size int64) error {
 	f.fs.mutex.Lock()
 	defer f.fs.mutex.Unlock()
 	for _, pending := range writes {
-		if err := f.fs.writeThrough(f.path, f.backing, pending); err != nil {
+		if err := f.fs.writeThrough(f.path, target, pending); err != nil {
 			return err
 		}
 	}

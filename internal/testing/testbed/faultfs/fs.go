@@ -103,10 +103,11 @@ func (f *FS) Open(path string) (vfs.File, error) {
 		return nil, err
 	}
 	f.files[path] = state
+	opened := &file{fileState: state, fs: f, system: backing, raw: optimizeForTmpfs(backing), backing: backing}
 	if !f.config.WaitsInKernel {
-		backing = optimizeForTmpfs(backing)
+		opened.backing = opened.raw
 	}
-	return &file{fileState: state, fs: f, backing: backing}, nil
+	return opened, nil
 }
 
 // Remove implements vfs.FS. A removal is durable at once.

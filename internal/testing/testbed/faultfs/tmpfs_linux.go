@@ -52,3 +52,14 @@ func (f tmpfsFile) transferAt(call uintptr, callName string, buffer []byte, offs
 		return len(buffer), nil
 	}
 }
+
+// statOnTmpfs is vfs.OS.Stat with a raw system call.
+func statOnTmpfs(path string) (vfs.FileStatus, error) {
+	var status unix.Stat_t
+	terminatedPath, directory := append([]byte(path), 0), unix.AT_FDCWD
+	_, _, errno := unix.RawSyscall6(unix.SYS_NEWFSTATAT, uintptr(directory), uintptr(unsafe.Pointer(&terminatedPath[0])), uintptr(unsafe.Pointer(&status)), 0, 0, 0)
+	if errno != 0 {
+		return vfs.FileStatus{}, &os.PathError{Op: "stat", Path: path, Err: errno}
+	}
+	return vfs.FileStatus{ID: vfs.FileID{Device: status.Dev, Inode: status.Ino}, Size: status.Size}, nil
+}
