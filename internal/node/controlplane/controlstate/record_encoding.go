@@ -72,15 +72,26 @@ func encodeRequiredMember(member ident.Member) *identpb.Member {
 
 // EncodeTasks returns the wire form of task records.
 func EncodeTasks(tasks []*Task) *controlstatepb.TaskList {
-	encoder := taskEncoder{
-		list:              &controlstatepb.TaskList{},
-		memberIndexes:     map[ident.Member]uint32{},
-		witnessSetIndexes: map[string]uint32{},
-	}
+	return newTaskEncoder().encodeTasks(tasks)
+}
+
+// taskEncoder encodes one list in parts. A part may refer to the members and witness sets of earlier ones.
+type taskEncoder struct {
+	list              *controlstatepb.TaskList
+	memberIndexes     map[ident.Member]uint32
+	witnessSetIndexes map[string]uint32
+}
+
+func newTaskEncoder() *taskEncoder {
+	return &taskEncoder{memberIndexes: map[ident.Member]uint32{}, witnessSetIndexes: map[string]uint32{}}
+}
+
+func (e *taskEncoder) encodeTasks(tasks []*Task) *controlstatepb.TaskList {
+	e.list = &controlstatepb.TaskList{}
 	for _, task := range tasks {
-		encoder.list.Tasks = append(encoder.list.Tasks, &controlstatepb.TaskList_Task{
+		e.list.Tasks = append(e.list.Tasks, &controlstatepb.TaskList_Task{
 			Id:                uint64(task.ID),
-			OwnerIndex:        encoder.internMember(task.Owner),
+			OwnerIndex:        e.internMember(task.Owner),
 			Epoch:             task.Epoch,
 			Standby:           task.Standby,
 			SecondStandby:     task.SecondStandby,
@@ -92,23 +103,17 @@ func EncodeTasks(tasks []*Task) *controlstatepb.TaskList {
 			MinRevision:       task.MinRevision,
 			KibPerSecond:      task.KiBPerSecond,
 			WitnessGeneration: task.Witnesses.Generation,
-			WitnessSetIndex:   encoder.internWitnessSet(task.Witnesses.Members),
+			WitnessSetIndex:   e.internWitnessSet(task.Witnesses.Members),
 			Version:           task.Version,
 		})
 	}
-	return encoder.list
-}
-
-type taskEncoder struct {
-	list              *controlstatepb.TaskList
-	memberIndexes     map[ident.Member]uint32
-	witnessSetIndexes map[string]uint32
+	return e.list
 }
 
 func (e *taskEncoder) internMember(member ident.Member) uint32 {
 	index, found := e.memberIndexes[member]
 	if !found {
-		index = uint32(len(e.list.Members))
+		index = uint32(len(e.memberIndexes))
 		e.memberIndexes[member] = index
 		e.list.Members = append(e.list.Members, encodeRequiredMember(member))
 	}
@@ -124,7 +129,7 @@ func (e *taskEncoder) internWitnessSet(members []ident.Member) uint32 {
 	}
 	index, found := e.witnessSetIndexes[string(key)]
 	if !found {
-		index = uint32(len(e.list.WitnessSets))
+		index = uint32(len(e.witnessSetIndexes))
 		e.witnessSetIndexes[string(key)] = index
 		e.list.WitnessSets = append(e.list.WitnessSets, &controlstatepb.TaskList_WitnessSet{MemberIndexes: memberIndexes})
 	}

@@ -3,6 +3,7 @@ package controlstate
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"furrow.example/furrow/internal/model/ident"
@@ -12,6 +13,12 @@ import (
 // Encode returns a snapshot of the replicated state, without overlays. States that have executed the same set of
 // commands return equal snapshots.
 func (s *State) Encode() *controlstatepb.Snapshot {
+	snapshot, _ := s.NewSnapshotEncoder().EncodePart(math.MaxInt)
+	return snapshot
+}
+
+// encodeHeader returns a snapshot without the records of nodes, pipelines and tasks. It shares no memory that s modifies.
+func (s *State) encodeHeader() *controlstatepb.Snapshot {
 	snapshot := &controlstatepb.Snapshot{
 		ClusterId:       s.clusterID,
 		ConfigEpoch:     s.configEpoch,
@@ -23,7 +30,6 @@ func (s *State) Encode() *controlstatepb.Snapshot {
 		DrainedMembers:  ident.EncodeMembers(s.drainedMembers.values),
 		SpoolDisks:      ident.EncodeMembers(s.spoolDisks.values),
 		RevokedTokens:   slices.Clone(s.revokedTokens.keys),
-		Tasks:           EncodeTasks(s.listReplicatedTasks()),
 		Proposals:       s.proposals.encode(),
 		Submissions:     s.submissions.encode(),
 
@@ -32,23 +38,16 @@ func (s *State) Encode() *controlstatepb.Snapshot {
 
 		EvictedSubmissionEpoch: s.submissions.evictedEpoch,
 	}
-	for _, node := range s.nodes.values {
-		snapshot.Nodes = append(snapshot.Nodes, node.encode())
-	}
 	s.encodeGeography(snapshot)
 	s.encodeProtocolVersion(snapshot)
-	for _, pipeline := range s.pipelines.values {
-		snapshot.Pipelines = append(snapshot.Pipelines, pipeline.encode())
-	}
 	return snapshot
 }
 
 func (s *State) listReplicatedTasks() []*Task {
 	var tasks []*Task
 	for _, pipelineID := range s.pipelines.keys {
-		for _, id := range s.tasksByPipeline[pipelineID].keys {
-			task, _ := s.loadTask(id)
-			tasks = append(tasks, task)
+		for _, task := range s.tasksByPipeline[pipelineID].values {
+			tasks = append(tasks, cmp.Or(s.shadowedTasks[task.ID], task))
 		}
 	}
 	return tasks

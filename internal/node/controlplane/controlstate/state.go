@@ -68,6 +68,9 @@ func (s *State) Node(name string) (*Node, bool) { return s.nodes.get(name) }
 // Nodes returns all node records.
 func (s *State) Nodes() []*Node { return s.nodes.listValues() }
 
+// CountNodes is len(Nodes()), without the copy that Nodes causes at the next change.
+func (s *State) CountNodes() int { return len(s.nodes.keys) }
+
 // IsLive reports whether exactly this incarnation is Up or Draining.
 func (s *State) IsLive(member ident.Member) bool {
 	node, found := s.Node(member.Name)

@@ -11,6 +11,10 @@ import (
 // its own position, an epoch and the set of instances applied in that epoch, and includes it in every snapshot.
 // The Group guarantees only that the application has reached the start of an epoch before it executes in that epoch.
 //
+// It stores its own state, in the Group's Store, and loads it before Group.Start. By the time that it has executed a Reconfigure or
+// calls Group.Adopt, it has written a position at or after the start of that configuration. Writes become durable in order, so
+// that precedes the Group's switch to the configuration, and a barrier takes no time in proportion to the state.
+//
 // The methods may call any method of the Group.
 type Application interface {
 	// Execute applies a command, unless the application has already applied the instance or is in a later epoch.
@@ -18,11 +22,12 @@ type Application interface {
 	// A Reconfigure is the last command of its epoch, and moves the application to the start of the one that
 	// ident.ComputeNextConfigEpoch returns.
 	Execute(epoch uint64, id InstanceID, command Command)
-	// Snapshot encodes the current state and position. The Group calls it when the application has reached the start
-	// of a configuration. Any later position serves as well, because Execute skips what a snapshot contains.
-	Snapshot() []byte
+	// EncodeSnapshot calls done, in a later event, with the state and position at the time of the call. The Group calls it when
+	// another node needs the start of a configuration. Any later position serves, because Execute skips what a snapshot contains.
+	EncodeSnapshot(done func(snapshot []byte))
 	// Restore offers a snapshot taken at or after the start of config. The application adopts it if its own epoch is
-	// lower than config.Epoch, and may ignore it otherwise. It returns an error if it cannot decode snapshot.
+	// lower than config.Epoch, and may ignore it otherwise. It returns an error if it needs snapshot and cannot decode it.
+	// Group.Start passes an empty one, unless the disk has a format before 4.
 	Restore(config Config, snapshot []byte) error
 	// Abandon returns a command that Propose accepted and that the Group no longer resubmits, because this node has
 	// stopped voting or has skipped the end of an epoch. The command may or may not have been executed.

@@ -4,8 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
-	"maps"
 	"slices"
+
+	"furrow.example/furrow/internal/platform"
 )
 
 const keyCount = 4
@@ -99,30 +100,47 @@ func (n *testNode) Execute(epoch uint64, id InstanceID, command Command) {
 	}
 }
 
+var applicationStream = platform.Stream{Space: platform.SpaceControl}
+
+// setState also stores state. Later commands of its configuration are not stored.
 func (n *testNode) setState(state applicationState) {
 	n.state, n.isApplied = state, map[InstanceID]bool{}
 	for _, applied := range state.Applied {
 		n.isApplied[applied.ID] = true
 	}
+	n.group.env.Store.Put(applicationStream, 0, n.encodeState())
 }
 
-func (n *testNode) Snapshot() []byte {
+func (n *testNode) loadState() {
+	var state applicationState
+	if encoded, _ := n.group.env.Store.Get(applicationStream, 0); json.Unmarshal(encoded, &state) == nil {
+		n.setState(state)
+	}
+}
+
+func (n *testNode) encodeState() []byte {
 	encoded, err := json.Marshal(n.state)
 	if err != nil {
 		panic(err)
 	}
-	return append(encoded, bytes.Repeat([]byte{' '}, n.cluster.snapshotPaddingBytes)...)
+	return encoded
+}
+
+func (n *testNode) EncodeSnapshot(done func([]byte)) {
+	snapshot := append(n.encodeState(), bytes.Repeat([]byte{' '}, n.cluster.snapshotPaddingBytes)...)
+	n.group.env.Clock.AfterFunc(roundTripTime/2, func() { done(snapshot) })
 }
 
 func (n *testNode) Restore(config Config, snapshot []byte) error {
+	if n.state.Config.Epoch >= config.Epoch {
+		return nil
+	}
 	var state applicationState
 	if err := json.Unmarshal(snapshot, &state); err != nil {
 		return err
 	}
-	if n.state.Config.Epoch < config.Epoch {
-		n.setState(state)
-		n.group.Adopt(state.Config)
-	}
+	n.setState(state)
+	n.group.Adopt(state.Config)
 	return nil
 }
 
@@ -136,7 +154,7 @@ func (n *testNode) Abandon(command Command) {
 // learnFrom advances the application outside consensus, as the dissemination tree does.
 func (n *testNode) learnFrom(parent *testNode) {
 	if parent.state.Config.Epoch > n.state.Config.Epoch {
-		n.state, n.isApplied = parent.state, maps.Clone(parent.isApplied)
+		n.setState(parent.state)
 		n.state.Applied = slices.Clone(parent.state.Applied)
 		n.group.Adopt(n.state.Config)
 		return

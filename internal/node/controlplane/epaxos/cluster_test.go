@@ -48,7 +48,9 @@ func newCluster(t testing.TB, seed uint64, voterCount, nodeCount int) *cluster {
 			node := &testNode{cluster: c, pending: map[uint64]bool{}}
 			c.nodes[index], c.incarnations = node, append(c.incarnations, node)
 			node.group = NewGroup(env, node, c.observer.startIncarnation(env))
+			node.loadState()
 			node.group.Start()
+			node.group.Adopt(node.state.Config)
 		}))
 		c.hosts[index].Start()
 	}

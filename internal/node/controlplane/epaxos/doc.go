@@ -30,5 +30,5 @@
 //
 // Reconfigure conflicts with every command, so all voters execute the same commands before it. It ends the epoch.
 // The next one starts from a snapshot of the application, with no instances. A Group follows this sequence of
-// configurations: see group.go, transition.go, handover.go and download.go.
+// configurations: see group.go, transition.go, handover.go, offer.go and download.go.
 package epaxos

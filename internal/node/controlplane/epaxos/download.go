@@ -140,13 +140,3 @@ func (d *download) restoreSnapshot() {
 	g.counters.SnapshotDownloads++
 	g.Adopt(config)
 }
-
-func (g *Group) serveChunk(to string, epoch uint64, index uint32) {
-	if epoch != g.config.Epoch || epoch != g.snapshotEpoch {
-		return
-	}
-	if data, found := g.storage.readChunk(index); found {
-		chunk := &epaxospb.Chunk{Digest: g.storage.header.GetSnapshot(), Index: index, Data: data}
-		g.sendMessage(to, platform.ClassBulk, &epaxospb.Envelope{Epoch: epoch, Body: &epaxospb.Envelope_Chunk{Chunk: chunk}})
-	}
-}

@@ -19,7 +19,7 @@ import (
 type discardingApplication struct{}
 
 func (discardingApplication) Execute(uint64, InstanceID, Command) {}
-func (discardingApplication) Snapshot() []byte                    { return []byte("snapshot") }
+func (discardingApplication) EncodeSnapshot(func([]byte))         {}
 func (discardingApplication) Restore(Config, []byte) error        { return nil }
 func (discardingApplication) Abandon(Command)                     {}
 

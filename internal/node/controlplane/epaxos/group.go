@@ -40,6 +40,7 @@ type Group struct {
 	// Each of these is nil unless it is in progress for config.
 	download *download
 	handover *handover
+	offer    *offer
 
 	// early holds messages that arrived before the replica of their epoch started, which saves a retransmission
 	// timeout after each Reconfigure.

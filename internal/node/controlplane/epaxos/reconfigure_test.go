@@ -45,7 +45,7 @@ func TestReconfigureBoundsLog(t *testing.T) {
 	c.proposeReconfigure(0, 0, 1, 2)
 	c.waitForVoters(2*round, 0, 1, 2)
 	require.Zero(t, c.nodes[1].group.InstanceCount())
-	require.Equal(t, []platform.Stream{newStream(streamHeader, 0, 0), newStream(streamSnapshot, 2, 0)}, c.listStreams(1))
+	require.Equal(t, []platform.Stream{newStream(streamHeader, 0, 0)}, c.listStreams(1))
 }
 
 func TestLearnerAheadOfBarrierBecomesVoterWithoutDownload(t *testing.T) {

@@ -143,7 +143,7 @@ func TestUnusableSnapshotIsReplacedAndVotesAreKept(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	c.executeWrite(0, 0)
 	store := c.hosts[2].Env().Store
-	store.Put(newStream(streamSnapshot, 1, 0), 0, []byte("corrupt"))
+	store.Put(applicationStream, 0, []byte("corrupt"))
 	store.Sync(func() {})
 	c.world.RunFor(round)
 

@@ -20,7 +20,7 @@ type streamKind uint64
 const (
 	// streamHeader holds one Header, at epoch 0 and index 0.
 	streamHeader streamKind = iota + 1
-	// streamSnapshot holds the chunks of the snapshot from which an epoch starts.
+	// streamSnapshot holds the chunks of the snapshot from which an epoch starts, on disks of a format before 4.
 	streamSnapshot
 	// streamCommands and streamRecords hold a Command and a Record at each index of one coordinator.
 	streamCommands
@@ -50,9 +50,9 @@ func readMessage[M any, P interface {
 	return message
 }
 
-// configStore holds the one configuration that a node keeps on disk, and its snapshot.
+// configStore holds the one configuration that a node keeps on disk.
 //
-// Writes become durable in order, so replacing the header is an atomic switch between epochs: the new snapshot
+// Writes become durable in order, so replacing the header is an atomic switch between epochs: the application's state
 // precedes it, and both the deletion of the old epoch and the first vote of the new one follow it.
 type configStore struct {
 	store  platform.Store
@@ -74,15 +74,9 @@ func (s *configStore) mayHaveStored(epoch uint64) bool {
 	return cmp.Or(s.header.GetDeletedEpoch(), s.header.GetEpoch()) >= epoch
 }
 
-// saveSnapshot makes config the stored configuration, and deletes the state of all others.
-func (s *configStore) saveSnapshot(config Config, snapshot []byte) {
-	digest := &epaxospb.SnapshotDigest{Checksum: xxhash.Sum64(snapshot)}
-	for offset := 0; offset == 0 || offset < len(snapshot); offset += chunkBytes {
-		chunk := snapshot[offset:min(offset+chunkBytes, len(snapshot))]
-		s.store.Put(newStream(streamSnapshot, config.Epoch, 0), uint64(digest.ChunkCount), chunk)
-		digest.ChunkCount++
-	}
-	s.replaceHeader(config, digest)
+// saveConfig makes config the stored configuration, and deletes the state of all others. Its snapshot has no chunk.
+func (s *configStore) saveConfig(config Config) {
+	s.replaceHeader(config, &epaxospb.SnapshotDigest{Checksum: xxhash.Sum64(nil)})
 }
 
 // saveTombstone deletes all state but config itself. Without it, a former voter could be drawn back into an old

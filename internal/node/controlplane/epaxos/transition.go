@@ -78,7 +78,7 @@ func (g *Group) enterConfig(config Config, obtainSnapshot func()) {
 	isNew := config.Epoch > g.config.Epoch
 	if isNew {
 		g.config = Config{Epoch: config.Epoch, Voters: slices.Clone(config.Voters)}
-		g.download, g.handover = nil, nil
+		g.download, g.handover, g.offer = nil, nil, nil
 	}
 	if g.needsSnapshot() {
 		obtainSnapshot()
@@ -104,11 +104,11 @@ func (g *Group) needsSnapshot() bool {
 	return g.snapshotEpoch != g.config.Epoch && (isVoter || isPrecedingVoter)
 }
 
-// installSnapshot replaces the stored state with the application's, which has reached g.config.
+// installSnapshot replaces the stored state with the application's, which has reached and stored g.config.
 func (g *Group) installSnapshot() {
 	g.closeReplica()
 	g.download, g.snapshotEpoch = nil, g.config.Epoch
-	g.storage.saveSnapshot(g.config, g.application.Snapshot())
+	g.storage.saveConfig(g.config)
 	g.runStoredConfig()
 }
 

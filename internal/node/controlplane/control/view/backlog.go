@@ -7,8 +7,10 @@ import (
 )
 
 const (
-	// maxBacklogBytes holds minutes of ordinary churn. Beyond it a snapshot is the smaller transfer.
-	maxBacklogBytes = 512 << 10
+	// The backlog holds minutes of ordinary churn in a small cluster, and about one in a large one, whose rate of entries is in
+	// proportion to its nodes. Beyond it a snapshot is the smaller transfer.
+	minBacklogBytes     = 512 << 10
+	backlogBytesPerNode = 1 << 10
 	// entryOverheadBytes approximates the heap that an entry takes besides its encoded size.
 	entryOverheadBytes = 160
 )
@@ -27,11 +29,11 @@ type backlog struct {
 
 func newBacklog(position Position) backlog { return backlog{floor: position, takenPosition: position} }
 
-func (b *backlog) append(entry *controlpb.Entry) {
+func (b *backlog) append(entry *controlpb.Entry, maxBytes int) {
 	b.entries = append(b.entries, entry)
 	b.byteCount += entry.SizeVT() + entryOverheadBytes
 	b.newCount++
-	for b.byteCount > maxBacklogBytes && len(b.entries) > 1 {
+	for b.byteCount > maxBytes && len(b.entries) > 1 {
 		b.floor = b.floor.addEntry(b.entries[0])
 		b.byteCount -= b.entries[0].SizeVT() + entryOverheadBytes
 		b.entries[0] = nil

@@ -5,6 +5,7 @@ import (
 	"compress/gzip"
 	"fmt"
 	"io"
+	"time"
 
 	"furrow.example/furrow/internal/node/controlplane/control/controlpb"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
@@ -15,14 +16,59 @@ import (
 // MaxSnapshotBytes bounds the size of a snapshot, compressed or not.
 const MaxSnapshotBytes = 1 << 30
 
-// encodeSnapshot uses gzip because pipeline specs and node attributes repeat, and for its checksum.
-func encodeSnapshot(state *controlstate.State, position Position) []byte {
-	var compressed bytes.Buffer
-	// The level is valid and a bytes.Buffer accepts every write, so none of these calls can fail.
-	writer, _ := gzip.NewWriterLevel(&compressed, gzip.BestSpeed)
-	_, _ = writer.Write(platform.Encode(&controlpb.Snapshot{Position: position.Encode(), State: state.Encode()}))
-	_ = writer.Close()
-	return compressed.Bytes()
+// A part of a snapshot takes about a millisecond of CPU time, and partInterval separates two.
+const (
+	recordsPerPart = 256
+	partInterval   = 3 * time.Millisecond
+)
+
+// snapshotWriter uses gzip because pipeline specs and node attributes repeat, and for its checksum. Its level is valid and a
+// bytes.Buffer accepts every write, so no call of gzip can fail.
+type snapshotWriter struct {
+	// position is nil after the first part.
+	position   *controlpb.Position
+	encoder    *controlstate.SnapshotEncoder
+	compressor *gzip.Writer
+	compressed bytes.Buffer
+}
+
+func newSnapshotWriter(state *controlstate.State, position Position) *snapshotWriter {
+	w := &snapshotWriter{position: position.Encode(), encoder: state.NewSnapshotEncoder()}
+	w.compressor, _ = gzip.NewWriterLevel(&w.compressed, gzip.BestSpeed)
+	return w
+}
+
+// writePart returns the snapshot after its last part, and nil until then.
+func (w *snapshotWriter) writePart() (snapshot []byte) {
+	part, isLast := w.encoder.EncodePart(recordsPerPart)
+	_, _ = w.compressor.Write(platform.Encode(&controlpb.Snapshot{Position: w.position, State: part}))
+	if w.position = nil; !isLast {
+		return nil
+	}
+	_ = w.compressor.Close()
+	return w.compressed.Bytes()
+}
+
+// encodeSnapshot blocks the event loop, for a time that grows with the cluster.
+func encodeSnapshot(state *controlstate.State, position Position) (snapshot []byte) {
+	for writer := newSnapshotWriter(state, position); snapshot == nil; {
+		snapshot = writer.writePart()
+	}
+	return snapshot
+}
+
+// EncodeSnapshot calls done with the compressed encoding of the view at its present position. It works in short events.
+func (v *View) EncodeSnapshot(done func(snapshot []byte)) {
+	writer := newSnapshotWriter(v.state, v.position)
+	var writePart func()
+	writePart = func() {
+		if snapshot := writer.writePart(); snapshot != nil {
+			done(snapshot)
+		} else {
+			v.clock.AfterFunc(partInterval, writePart)
+		}
+	}
+	v.clock.AfterFunc(0, writePart)
 }
 
 func decodeSnapshot(compressed []byte) (*controlstate.State, Position, error) {

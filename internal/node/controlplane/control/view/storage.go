@@ -25,7 +25,7 @@ const (
 )
 
 // storage keeps the view in platform.SpaceControl as a numbered checkpoint: a snapshot and the entries after it.
-// The previous checkpoint is deleted after the next snapshot is written, and writes become durable in order, so a
+// The previous checkpoint is deleted after the next one is written, and writes become durable in order, so a
 // crash always leaves a complete one.
 type storage struct {
 	store       platform.Store
@@ -35,6 +35,9 @@ type storage struct {
 	entryCount  uint64
 	// remainingBytes is proportional to the snapshot's size, which makes the amortized cost of an entry constant.
 	remainingBytes int
+	// isEncoding is set while the snapshot of the next checkpoint is being encoded. laterEntries follow that snapshot.
+	isEncoding   bool
+	laterEntries []*controlpb.Entry
 }
 
 func newStorage(env platform.Env) *storage {
@@ -49,14 +52,31 @@ func nameStream(checkpoint, kind uint64) platform.Stream {
 	return platform.Stream{Space: platform.SpaceControl, ID: [3]uint64{checkpoint, kind}}
 }
 
-func (s *storage) writeSnapshot(snapshot []byte) {
+func (s *storage) needsCheckpoint() bool { return s.remainingBytes < 0 && !s.isEncoding }
+
+// startCheckpoint returns the receiver of a snapshot of the present position. Until it runs, entries extend the current checkpoint.
+func (s *storage) startCheckpoint() (finish func(snapshot []byte)) {
+	s.isEncoding = true
+	checkpoint := s.checkpoint
+	return func(snapshot []byte) {
+		if s.checkpoint == checkpoint { // Otherwise a later snapshot has been written meanwhile.
+			s.writeSnapshot(snapshot, s.laterEntries...)
+		}
+	}
+}
+
+func (s *storage) writeSnapshot(snapshot []byte, laterEntries ...*controlpb.Entry) {
 	obsolete := s.store.ListStreams(platform.SpaceControl)
 	s.checkpoint++
-	// All nodes store the same entries. The part that depends on the incarnation keeps them from stalling for a snapshot at the same moment.
+	s.isEncoding, s.laterEntries = false, nil
+	// All nodes store the same entries. The part that depends on the incarnation keeps them from encoding a snapshot at the same moment.
 	logBytes := max(minLogBytes, 4*len(snapshot))
 	s.entryCount, s.remainingBytes = 0, logBytes+int(s.incarnation%uint64(logBytes))
 	for index, chunk := range slices.Collect(slices.Chunk(snapshot, platform.MaxValueBytes)) {
 		s.store.Put(nameStream(s.checkpoint, snapshotStream), uint64(index), chunk)
+	}
+	for _, entry := range laterEntries {
+		s.appendEntry(entry)
 	}
 	for _, stream := range obsolete {
 		s.store.Delete(stream, 0, math.MaxUint64)
@@ -64,11 +84,14 @@ func (s *storage) writeSnapshot(snapshot []byte) {
 	s.syncAlarm.FireWithin(0)
 }
 
-// appendEntry stores entry, or reports false if the caller must write a snapshot instead.
+// appendEntry stores entry, or reports false if it is so large that the caller must write a snapshot instead.
 func (s *storage) appendEntry(entry *controlpb.Entry) bool {
-	s.remainingBytes -= entry.SizeVT() + entryOverheadBytes
-	if s.remainingBytes < 0 || entry.SizeVT() > platform.MaxValueBytes {
+	if entry.SizeVT() > platform.MaxValueBytes {
 		return false
+	}
+	s.remainingBytes -= entry.SizeVT() + entryOverheadBytes
+	if s.isEncoding {
+		s.laterEntries = append(s.laterEntries, entry)
 	}
 	s.store.Put(nameStream(s.checkpoint, entryStream), s.entryCount, platform.Encode(entry))
 	s.entryCount++

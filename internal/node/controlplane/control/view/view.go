@@ -21,6 +21,7 @@ import (
 // View is a control state and its position.
 type View struct {
 	logger   *slog.Logger
+	clock    platform.Clock
 	state    *controlstate.State
 	position Position
 	backlog  backlog
@@ -31,7 +32,7 @@ type View struct {
 
 // Load returns the view that env.Store holds, or an empty one. It may be arbitrarily old.
 func Load(env platform.Env) *View {
-	view := &View{logger: env.Logger, state: controlstate.NewState(), storage: newStorage(env)}
+	view := &View{logger: env.Logger, clock: env.Clock, state: controlstate.NewState(), storage: newStorage(env)}
 	for snapshot, entries := range view.storage.readCheckpoints() {
 		if _, err := view.restoreSnapshot(snapshot); err != nil {
 			env.Logger.Warn("ignoring stored control snapshot", "error", err)
@@ -42,7 +43,7 @@ func Load(env platform.Env) *View {
 		}
 	}
 	if view.HasCluster() {
-		view.storage.writeSnapshot(view.Snapshot())
+		view.storage.writeSnapshot(encodeSnapshot(view.state, view.position))
 	}
 	return view
 }
@@ -65,8 +66,12 @@ func NewEntry(epoch uint64, id epaxos.InstanceID, command epaxos.Command) *contr
 
 // Apply executes entry, unless the view has it. The view must have everything that preceded it at its source.
 func (v *View) Apply(entry *controlpb.Entry) {
-	if v.executeCommand(entry) && !v.storage.appendEntry(entry) {
-		v.storage.writeSnapshot(v.Snapshot())
+	switch {
+	case !v.executeCommand(entry):
+	case !v.storage.appendEntry(entry):
+		v.storage.writeSnapshot(encodeSnapshot(v.state, v.position))
+	case v.storage.needsCheckpoint():
+		v.EncodeSnapshot(v.storage.startCheckpoint())
 	}
 }
 
@@ -83,7 +88,7 @@ func (v *View) executeCommand(entry *controlpb.Entry) (isNew bool) {
 		v.state.Reconfigure(ident.DecodeMembers(entry.GetVoters()))
 	}
 	v.position = v.position.addEntry(entry)
-	v.backlog.append(entry)
+	v.backlog.append(entry, max(minBacklogBytes, backlogBytesPerNode*v.state.CountNodes()))
 	return true
 }
 
@@ -131,9 +136,6 @@ func (v *View) TakeNewEntries() *controlpb.Entries {
 // HasUrgentEntry reports whether another node may be waiting for an entry that TakeNewEntries has not returned yet.
 func (v *View) HasUrgentEntry() bool { return v.hasUrgentEntry }
 
-// Snapshot returns the compressed encoding of the view.
-func (v *View) Snapshot() []byte { return encodeSnapshot(v.state, v.position) }
-
 // Install replaces the view with snapshot if that is strictly ahead, and otherwise leaves it unchanged.
 func (v *View) Install(snapshot []byte) error {
 	isAdopted, err := v.restoreSnapshot(snapshot)
@@ -164,5 +166,5 @@ func (v *View) Fork(change func(*controlstate.State)) {
 	change(v.state)
 	v.position = Position{epoch: v.state.ConfigEpoch()}
 	v.backlog = newBacklog(v.position)
-	v.storage.writeSnapshot(v.Snapshot())
+	v.storage.writeSnapshot(encodeSnapshot(v.state, v.position))
 }

@@ -6,12 +6,15 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/controlstate/controlstatepb"
 	"furrow.example/furrow/internal/node/controlplane/epaxos"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
@@ -62,11 +65,11 @@ func TestInstallIgnoresSnapshotThatLacksAnEntry(t *testing.T) {
 	applyNops(source, 0, 5)
 	applyNops(target, 1, 1)
 	expected := target.Position()
-	require.NoError(t, target.Install(source.Snapshot()))
+	require.NoError(t, target.Install(encodeSnapshot(source.state, source.position)))
 	require.Equal(t, expected, target.Position())
 
 	applyNops(source, 1, 1)
-	require.NoError(t, target.Install(source.Snapshot()))
+	require.NoError(t, target.Install(encodeSnapshot(source.state, source.position)))
 	require.Equal(t, source.Position(), target.Position())
 }
 
@@ -80,7 +83,8 @@ func TestPowerLossDuringCheckpointKeepsSyncedPosition(t *testing.T) {
 		}
 		world.RunFor(2 * syncDelay)
 		synced, checkpoint := view.Position(), view.storage.checkpoint
-		applyNops(view, 0, 3)
+		applyNops(view, 0, 5)
+		world.RunFor(time.Nanosecond)
 		require.Greater(t, view.storage.checkpoint, checkpoint)
 		host.Crash()
 		host.Start()
@@ -157,6 +161,44 @@ func TestFleetStateIsCompact(t *testing.T) {
 	require.Less(t, len(snapshot), 256<<10)
 }
 
+func TestCheckpointIsEncodedInShortEventsWhileEntriesArrive(t *testing.T) {
+	t.Parallel()
+	world := sim.NewWorld(1)
+	host, getView := startView(world, "a")
+	view := getView()
+	view.Fork(func(state *controlstate.State) { state.Replace(buildFleetState(t)) })
+	checkpoint, eventCount := view.storage.checkpoint, 0
+	view.storage.remainingBytes = 0
+	for ; view.storage.checkpoint == checkpoint; eventCount++ {
+		deletion := controlstate.Request{Operations: []controlstate.Operation{controlstate.DeletePipeline{ID: view.state.Pipelines()[eventCount*9].ID}}}
+		batch := &controlstatepb.Batch{Requests: []*controlstatepb.Request{deletion.Encode()}}
+		view.Apply(NewEntry(view.position.epoch, epaxos.InstanceID{Index: uint64(eventCount + 1)}, epaxos.Command{Payload: platform.Encode(batch)}))
+		world.RunFor(partInterval)
+	}
+	require.Greater(t, eventCount, 5000/recordsPerPart)
+
+	world.RunFor(2 * syncDelay)
+	host.Crash()
+	host.Start()
+	require.Equal(t, view.Position(), getView().Position())
+	require.True(t, proto.Equal(view.state.Encode(), getView().state.Encode()))
+}
+
+func TestBacklogGrowsWithTheCluster(t *testing.T) {
+	t.Parallel()
+	for nodeCount, isRetained := range map[int]bool{100: false, 2000: true} {
+		_, getView := startView(sim.NewWorld(1), "a")
+		view := getView()
+		for index := range nodeCount {
+			view.state.Apply(controlstate.Join{Node: controlstate.Node{Member: ident.Member{Name: fmt.Sprint("n", index)}}})
+		}
+		position := view.Position()
+		applyNops(view, 0, 2*minBacklogBytes/entryOverheadBytes)
+		_, found := view.ListEntriesAfter(position)
+		require.Equal(t, isRetained, found, "%d nodes", nodeCount)
+	}
+}
+
 func BenchmarkFleetState(b *testing.B) {
 	state := buildFleetState(b)
 	position := Position{epoch: state.ConfigEpoch()}
@@ -170,6 +212,11 @@ func BenchmarkFleetState(b *testing.B) {
 	b.Run("encode", func(b *testing.B) {
 		for b.Loop() {
 			encodeSnapshot(state, position)
+		}
+	})
+	b.Run("start encoding", func(b *testing.B) {
+		for b.Loop() {
+			newSnapshotWriter(state, position).writePart()
 		}
 	})
 	b.Run("decode", func(b *testing.B) {
