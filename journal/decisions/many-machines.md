@@ -60,3 +60,6 @@ machine confirms a quarter more CPU. The median node has 59 MiB, at the collecto
 The question: does a cluster of 1,000 release binaries form, and does it keep the promises while its machines lose power, pause and
 are cut off from outside? One machine cannot answer it: 600 idle nodes already saturate 32 cores, and processes cannot lose power separately.
 The brief asks for this size. A rehearsal on 50 machines first checks the scripts and the faults.
+
+The rehearsal passed, and leaves one question. Above 256 machines, their network sets up the path between two of them at its first packet, which can
+take seconds. Do those delays start false failovers, whose new paths start more? 300 machines answer that for a tenth of the cost.
