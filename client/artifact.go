@@ -2,9 +2,7 @@ package client
 
 import (
 	"context"
-	"slices"
 
-	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/archive"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
@@ -28,18 +26,4 @@ func (c *Client) UploadArtifact(ctx context.Context, content []byte) (hash strin
 	}
 	response, err := callMutation(withBulkTimeout(ctx), c, c.artifactRPC.UploadArtifact, &furrowv1.UploadArtifactRequest{Archive: content})
 	return response.GetHash(), err
-}
-
-// checkArtifactSupport refuses StageSpec.Artifacts below protocol version 4, because a node of such a release would ignore it.
-func (c *Client) checkArtifactSupport(ctx context.Context, spec *furrowv1.PipelineSpec) error {
-	index := slices.IndexFunc(spec.GetStages(), func(stage *furrowv1.StageSpec) bool { return len(stage.GetArtifacts()) > 0 })
-	if index < 0 || c.hasProtocol4.Load() {
-		return nil
-	}
-	status, err := c.GetQuorumStatus(ctx)
-	if err == nil && status.GetIsMember() && status.GetProtocolVersion() < 4 {
-		return errcode.New(errcode.Conflict, "stage %q: artifacts needs protocol version 4, but the cluster has %d; upgrade all nodes",
-			spec.GetStages()[index].GetName(), max(1, status.GetProtocolVersion()))
-	}
-	return err
 }

@@ -30,6 +30,7 @@ type Client struct {
 	config      Config
 	rpc         furrowv1connect.FurrowServiceClient
 	artifactRPC furrowv1connect.ArtifactServiceClient
+	secretRPC   furrowv1connect.SecretServiceClient
 	spoolRPC    furrowv1connect.SpoolServiceClient
 	stateRPC    furrowv1connect.StateServiceClient
 	transport   *radioquic.HTTP3Transport
@@ -75,6 +76,7 @@ func New(config Config) (*Client, error) {
 	c.rpc = furrowv1connect.NewFurrowServiceClient(exchangeRouter{}, "https://"+pki.APIServerName,
 		connect.WithAcceptCompression("gzip", nil, nil))
 	c.artifactRPC = furrowv1connect.NewArtifactServiceClient(exchangeRouter{}, "https://"+pki.APIServerName)
+	c.secretRPC = furrowv1connect.NewSecretServiceClient(exchangeRouter{}, "https://"+pki.APIServerName, connect.WithAcceptCompression("gzip", nil, nil))
 	c.spoolRPC = furrowv1connect.NewSpoolServiceClient(exchangeRouter{}, "https://"+pki.APIServerName, connect.WithAcceptCompression("gzip", nil, nil))
 	c.stateRPC = furrowv1connect.NewStateServiceClient(exchangeRouter{}, "https://"+pki.APIServerName)
 	c.lifetime, c.cancel = context.WithCancelCause(context.Background())

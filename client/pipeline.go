@@ -45,7 +45,7 @@ func GetRetryID(err error) string {
 }
 
 func (c *Client) submitPipeline(ctx context.Context, spec *furrowv1.PipelineSpec, requestID string, isPaused bool) (*furrowv1.Pipeline, error) {
-	if err := c.checkArtifactSupport(ctx, spec); err != nil {
+	if err := c.checkKeySupport(ctx, spec); err != nil {
 		return nil, err
 	}
 	request := &furrowv1.SubmitPipelineRequest{Spec: spec, RequestId: cmp.Or(requestID, rand.Text()), IsPaused: isPaused}
@@ -76,7 +76,7 @@ func (c *Client) UpdatePipeline(ctx context.Context, spec *furrowv1.PipelineSpec
 
 // UpdatePipelineWithOptions is UpdatePipeline with options.
 func (c *Client) UpdatePipelineWithOptions(ctx context.Context, spec *furrowv1.PipelineSpec, options UpdateOptions) (*furrowv1.Pipeline, error) {
-	if err := c.checkArtifactSupport(ctx, spec); err != nil {
+	if err := c.checkKeySupport(ctx, spec); err != nil {
 		return nil, err
 	}
 	current, err := c.findMutationTarget(ctx, spec.GetName())

@@ -52,7 +52,7 @@ func (c *connector) withDefinition(run func(context.Context, *invocation, *furro
 		}
 		ctx, cancel := context.WithTimeout(ctx, in.timeout+extension)
 		defer cancel()
-		return run(ctx, in, file.Pipeline)
+		return file.LocateError(run(ctx, in, file.Pipeline))
 	})
 }
 

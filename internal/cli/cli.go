@@ -57,7 +57,7 @@ func NewCommand(handlers task.Registry) *cobra.Command {
 		newClusterCommand(connector), newNodeCommand(connector), newPipelineCommand(connector, handlers), newTaskCommand(connector),
 		newStateCommand(connector),
 		newPublishCommand(connector), newProducerCommand(connector), newConsumeCommand(connector), newConsumerCommand(connector), newVersionCommand(),
-		newSpoolCommand(connector),
+		newSpoolCommand(connector), newSecretCommand(connector),
 	)
 	return root
 }

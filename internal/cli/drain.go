@@ -86,7 +86,7 @@ func listDependencies(status *furrowv1.ClusterStatus, name string) (descriptions
 		descriptions = append(descriptions, "the node is a witness")
 	}
 	if slices.Contains(status.GetDrainingArtifactHolders(), name) {
-		descriptions = append(descriptions, "the node has an artifact that is not on three other nodes yet")
+		descriptions = append(descriptions, "the node has an artifact, or the key of a secret, that is not on three other nodes yet")
 	}
 	for _, spool := range status.GetSpools() {
 		if spool.GetNode() == name && spool.GetMessageCount() > 0 {

@@ -15,6 +15,7 @@ import (
 	"furrow.example/furrow/internal/node/dataplane/gateway"
 	"furrow.example/furrow/internal/node/dataplane/replog"
 	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/secret"
 	"furrow.example/furrow/internal/node/dataplane/spool"
 	"furrow.example/furrow/internal/node/status/health"
 	"furrow.example/furrow/internal/node/status/overview"
@@ -26,6 +27,7 @@ import (
 type Config struct {
 	Control  control.Config
 	Launcher executor.Launcher
+	Secrets  secret.Config
 	// SpoolLimitBytes bounds the messages that await their upload.
 	SpoolLimitBytes int64
 }
@@ -39,6 +41,7 @@ type Node struct {
 	Placement   *placement.Policy
 	Logs        *replog.Service
 	Artifacts   *artifact.Service
+	Secrets     *secret.Service
 	Runner      *runner.Service
 	Gateway     *gateway.Gateway
 	Health      *health.Monitor
@@ -64,6 +67,8 @@ func New(env platform.Env, config Config) *Node {
 	relayedEnv.Network = n.Control.RelayedNetwork()
 	n.Logs = replog.New(relayedEnv, n.Control, n.Detector, n.Placement, n.Control.DiskMarks())
 	n.Artifacts = artifact.New(relayedEnv, n.Control)
+	n.Secrets = secret.New(relayedEnv, n.Control, config.Secrets)
+	config.Launcher = n.Secrets.WrapLauncher(config.Launcher)
 	n.Runner = runner.New(relayedEnv, n.Control, n.Detector, n.Logs, config.Launcher)
 	n.Gateway = gateway.New(relayedEnv, n.Control, n.Detector, n.Logs)
 	n.Health = health.NewMonitor(env, n.Control, n.Detector, n.Runner)
@@ -72,7 +77,8 @@ func New(env platform.Env, config Config) *Node {
 	n.Query.FindManifest, n.Query.SuspendPublishing = n.Logs.FindWitnessedManifest, n.Runner.SuspendPublishing
 	n.Query.CheckStart = n.Runner.CheckStart
 	n.Spool = spool.New(env, n.Control, n.Gateway, config.SpoolLimitBytes)
-	n.Query.ListSpools, n.Query.HasNeededArtifact = n.Spool.ListStatuses, n.Artifacts.HasNeededCopy
+	n.Query.ListSpools = n.Spool.ListStatuses
+	n.Query.HasNeededArtifact = func() bool { return n.Artifacts.HasNeededCopy() || n.Secrets.HasNeededKey() }
 	n.Query.IsDownloading = n.Artifacts.IsDownloading
 	n.Query.IsUp = func(name string) bool {
 		record, found := n.Control.State().Node(name)

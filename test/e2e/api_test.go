@@ -53,7 +53,10 @@ func (c *cluster) newHTTPClient() *http.Client {
 
 func (c *cluster) postJSON(token, procedure, body string, expectedStatus int) string {
 	c.t.Helper()
-	url := "https://" + c.nodes[0].APIAddress + "/furrow.v1.FurrowService/" + procedure
+	if !strings.Contains(procedure, "/") {
+		procedure = "FurrowService/" + procedure
+	}
+	url := "https://" + c.nodes[0].APIAddress + "/furrow.v1." + procedure
 	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodPost, url, strings.NewReader(body))
 	require.NoError(c.t, err)
 	request.Header.Set("Content-Type", "application/json")

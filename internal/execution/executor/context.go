@@ -10,12 +10,15 @@ import (
 	"sync"
 	"time"
 
+	"furrow.example/furrow/internal/base/redact"
 	"furrow.example/furrow/task"
 )
 
 // stepContext implements task.Context for one step, and collects its result.
 type stepContext struct {
 	step *Step
+	// redactor applies to the errors that Record logs.
+	redactor *redact.Redactor
 	// mutex lets the goroutines of a handler emit outputs, change timers and access entries concurrently.
 	mutex     sync.Mutex
 	result    Result
@@ -117,7 +120,7 @@ func (c *stepContext) Record(compute func() ([]byte, error)) ([]byte, error) {
 		value, err := c.computeInIsolation(compute)
 		record.Value = append([]byte(nil), value...) // The log decodes an empty value as nil.
 		if err != nil {
-			record.Error = cmp.Or(err.Error(), "error without text")
+			record.Error = cmp.Or(c.redactor.RedactText(err.Error()), "error without text")
 		}
 	case index < len(c.step.Records):
 		record = c.step.Records[index]

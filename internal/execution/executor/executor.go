@@ -67,6 +67,16 @@ type Instance interface {
 	Close()
 }
 
+// SecretUser is implemented by the Instance of a stage that has secrets.
+type SecretUser interface {
+	// ExplainWait returns which secret delays the launch, and why, or "".
+	ExplainWait() string
+	// HasOutdatedSecrets reports whether a new instance would get other values at once.
+	HasOutdatedSecrets() bool
+	// WatchRotation sets the listener that runs when HasOutdatedSecrets becomes true.
+	WatchRotation(listener func())
+}
+
 // Step is one call of a task's handler, with its determinants.
 type Step struct {
 	Message  task.Message

@@ -6,6 +6,7 @@ import (
 	"math"
 	"runtime"
 
+	"furrow.example/furrow/internal/base/redact"
 	"furrow.example/furrow/internal/model/ident"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 	"furrow.example/furrow/task"
@@ -27,13 +28,14 @@ func NewInProcessFactory(registry task.Registry) BackendFactory {
 
 // NewInProcessBackend returns a backend that calls a Go task directly, and turns its panics into errors.
 func NewInProcessBackend(factory task.Factory, config task.Config) Backend {
-	return &inProcessBackend{factory: factory, config: config}
+	return &inProcessBackend{factory: factory, config: config, redactor: redact.New(config.Secrets)}
 }
 
 type inProcessBackend struct {
-	factory task.Factory
-	config  task.Config
-	task    task.Task
+	factory  task.Factory
+	config   task.Config
+	task     task.Task
+	redactor *redact.Redactor
 	// stepCount counts the started steps, as the subprocess protocol does.
 	stepCount uint64
 	callbacks CommitCallbacks
@@ -72,6 +74,7 @@ func (b *inProcessBackend) Process(steps []Step, report func(Result) error) (err
 	defer recoverPanic(&err)
 	for index := range steps {
 		ctx := newStepContext(&steps[index])
+		ctx.redactor = b.redactor
 		b.stepCount++
 		if err := b.callHandler(ctx); err != nil {
 			return err

@@ -13,6 +13,7 @@ import (
 	"runtime"
 
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/base/redact"
 	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/model/spec"
@@ -118,6 +119,7 @@ func (b *backend) launchProcess() error {
 	if err != nil {
 		return err
 	}
+	options.environment, options.redactor = appendSecrets(options.environment, b.taskConfig.Secrets), redact.New(b.taskConfig.Secrets)
 	if b.config.OpenOutput != nil {
 		options.stdout, options.stderr = b.config.OpenOutput(b.id, "stdout"), b.config.OpenOutput(b.id, "stderr")
 	}

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"furrow.example/furrow/internal/base/redact"
 	"furrow.example/furrow/internal/execution/guard"
 )
 
@@ -28,6 +29,8 @@ type processOptions struct {
 	startCommand           func(*exec.Cmd) error
 	// stdout and stderr are both nil or both set. They are closed when the process has exited.
 	stdout, stderr io.WriteCloser
+	// redactor applies to both, before anything divides or truncates their lines.
+	redactor *redact.Redactor
 }
 
 // process is a running command with its descendants.
@@ -54,10 +57,12 @@ func startProcess(ctx context.Context, options processOptions) (*process, error)
 	summary := &crashSummary{}
 	command := exec.CommandContext(ctx, options.arguments[0], options.arguments[1:]...)
 	command.Dir, command.Env, command.ExtraFiles = options.directory, options.environment, []*os.File{taskSocket}
-	command.Stderr = summary
+	stdout, stderr := options.redactor.NewWriter(io.Discard), options.redactor.NewWriter(summary)
 	if options.stdout != nil {
-		command.Stdout, command.Stderr = options.stdout, io.MultiWriter(summary, options.stderr)
+		stdout, stderr = options.redactor.NewWriter(options.stdout), options.redactor.NewWriter(io.MultiWriter(summary, options.stderr))
+		command.Stdout = stdout
 	}
+	command.Stderr = stderr
 	guarded, err := guard.Start(command, options.startCommand)
 	if err != nil {
 		kill(err)
@@ -71,6 +76,7 @@ func startProcess(ctx context.Context, options processOptions) (*process, error)
 	}
 	go func() {
 		cause := guarded.Wait()
+		_, _ = stdout.Flush(), stderr.Flush()
 		kill(fmt.Errorf("task process ended (%s)%s", cause.Error(), summary.formatSuffix()))
 		if options.stdout != nil {
 			_, _ = options.stdout.Close(), options.stderr.Close()

@@ -65,6 +65,7 @@ func (s *server) handleRequest(frameType byte, size int) error {
 		if err != nil {
 			return err
 		}
+		config.Secrets = readSecrets()
 		s.backend = executor.NewInProcessBackend(s.factory, config)
 		traits, err := s.backend.Start()
 		s.isKeyed = traits.IsKeyed

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"furrow.example/furrow/errcode"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -74,14 +75,14 @@ func CheckSecretName(name string) error {
 }
 
 // CheckSecretValue returns INVALID_ARGUMENT or TOO_LARGE unless an environment variable can hold value.
-func CheckSecretValue(value []byte) error {
+func CheckSecretValue(value string) error {
 	switch {
 	case len(value) == 0:
 		return errcode.New(errcode.InvalidArgument, "the value of the secret is empty")
 	case len(value) > MaxSecretBytes:
 		return errcode.New(errcode.TooLarge, "the value of the secret exceeds the limit of %d bytes", MaxSecretBytes)
-	case slices.Contains(value, 0):
-		return errcode.New(errcode.InvalidArgument, "the value of the secret has a zero byte, which no environment variable can hold; encode it, for example in base64")
+	case strings.Contains(value, "\x00") || !utf8.ValidString(value):
+		return errcode.New(errcode.InvalidArgument, "the value of the secret must be UTF-8 text without a zero byte; encode it, for example in base64")
 	}
 	return nil
 }

@@ -35,6 +35,8 @@ var requiredRoles = map[string]pki.Role{
 	rpc.SpoolServiceSpoolProcedure:      pki.RolePublish,
 	rpc.SpoolServiceListSpoolsProcedure: pki.RoleMonitor,
 
+	rpc.SecretServiceListSecretsProcedure: pki.RoleMonitor,
+
 	rpc.FurrowServiceBootstrapProcedure: pki.RoleFounder,
 	// The handler checks the role, which depends on the request.
 	rpc.FurrowServiceRecoverClusterProcedure: anyRole,

@@ -68,12 +68,15 @@ func (s *server) syncMissingNode(ctx context.Context, name string) error {
 type recordKey struct {
 	pipelineID             ident.PipelineID
 	pipelineName, nodeName string
+	isSecrets              bool
 }
 
 func (k recordKey) newBarrier() controlstate.Operation {
 	switch {
 	case k.pipelineName != "":
 		return controlstate.NewPipelineNameBarrier(k.pipelineName)
+	case k.isSecrets:
+		return controlstate.NewSecretsBarrier()
 	case k.nodeName != "":
 		return controlstate.NewNodeBarrier(k.nodeName)
 	}

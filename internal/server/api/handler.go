@@ -39,7 +39,7 @@ type Config struct {
 	IsRevoked func() bool
 }
 
-// server implements furrowv1connect.FurrowServiceHandler, ArtifactServiceHandler, SpoolServiceHandler and StateServiceHandler.
+// server implements the handler of each service of package furrowv1connect.
 type server struct {
 	loop   *eventloop.Loop
 	node   *node.Node
@@ -75,12 +75,14 @@ func NewHandler(config Config) http.Handler {
 		connect.WithReadMaxBytes(wire.MaxRequestBytes), connect.WithInterceptors(errorEncoder{}, staleViewGuard{s})))
 	handleProtected(furrowv1connect.NewStateServiceHandler(s, withRequestCodecs(maxStateFieldCount), connect.WithCompression("gzip", nil, nil),
 		connect.WithReadMaxBytes(wire.MaxRequestBytes), connect.WithInterceptors(errorEncoder{}, staleViewGuard{s})))
+	handleProtected(furrowv1connect.NewSecretServiceHandler(s, withRequestCodecs(maxRequestFieldCount), connect.WithCompression("gzip", nil, nil),
+		connect.WithReadMaxBytes(wire.MaxRequestBytes), connect.WithInterceptors(errorEncoder{}, staleViewGuard{s})))
 	// An overview is polled over the radio and is very repetitive, so it has a handler that allows gzip.
 	handleProtected(furrowv1connect.FurrowServiceGetOverviewProcedure, connect.NewUnaryHandler(
 		furrowv1connect.FurrowServiceGetOverviewProcedure, s.GetOverview,
 		connect.WithReadMaxBytes(maxOverviewRequestBytes), connect.WithInterceptors(errorEncoder{}, staleViewGuard{s})))
 	reflector := grpcreflect.NewStaticReflector(furrowv1connect.FurrowServiceName, furrowv1connect.StateServiceName,
-		furrowv1connect.ArtifactServiceName, furrowv1connect.SpoolServiceName)
+		furrowv1connect.ArtifactServiceName, furrowv1connect.SpoolServiceName, furrowv1connect.SecretServiceName)
 	handleProtected(grpcreflect.NewHandlerV1(reflector))
 	handleProtected(grpcreflect.NewHandlerV1Alpha(reflector))
 	handleProtected("GET "+metricsPath, config.Metrics)

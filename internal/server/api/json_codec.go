@@ -2,6 +2,7 @@ package api
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -22,7 +23,11 @@ func unmarshalJSON(data []byte, request proto.Message) error {
 			return err
 		}
 	}
-	return protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, request)
+	err := protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, request)
+	if _, hasSecret := request.(*furrowv1.SetSecretRequest); hasSecret && err != nil { // The error would quote the input.
+		return errors.New(`expected a JSON object with the strings "name" and "value"`)
+	}
+	return err
 }
 
 // checkMessageFields decodes only the field "messages" of a request, and strictly.

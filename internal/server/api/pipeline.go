@@ -40,6 +40,9 @@ func (s *server) SubmitPipeline(
 	if err := s.checkFootprint(ctx, definition); err != nil {
 		return nil, err
 	}
+	if err := s.checkSecrets(ctx, definition, request.Msg.GetYaml()); err != nil {
+		return respondToMutation[furrowv1.Pipeline](nil, err)
+	}
 	if _, err := s.prepareArtifacts(ctx, definition); err != nil {
 		return respondToMutation[furrowv1.Pipeline](nil, err)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -29,7 +30,7 @@ const (
 	maxStartCheckDownloadBytes = 512 << 10
 )
 
-// checkNewCode returns INVALID_SPEC unless each stage of definition that has new code, or a new memory limit, starts on a node.
+// checkNewCode returns INVALID_SPEC unless each stage of definition that has new code, secrets or memory limit starts on a node.
 func (s *server) checkNewCode(ctx context.Context, current *controlstate.Pipeline, definition *furrowv1.PipelineSpec, sizes map[string]artifact.Size) error {
 	timeout := maxStartCheckTime
 	if deadline, found := ctx.Deadline(); found {
@@ -38,7 +39,8 @@ func (s *server) checkNewCode(ctx context.Context, current *controlstate.Pipelin
 	group, ctx := errgroup.WithContext(ctx)
 	for _, stage := range definition.GetStages() {
 		before := spec.GetStage(current.Spec, stage.GetName())
-		if before == nil || !spec.HasSameCode(before, stage) || before.GetMemoryBytes() != stage.GetMemoryBytes() {
+		if before == nil || !spec.HasSameCode(before, stage) || before.GetMemoryBytes() != stage.GetMemoryBytes() ||
+			!maps.Equal(before.GetSecrets(), stage.GetSecrets()) {
 			largest := &furrowv1.ArtifactSpec{}
 			for _, entry := range spec.ListArtifacts(stage) {
 				if sizes[entry.GetHash()].StoredBytes > max(sizes[largest.GetHash()].StoredBytes, maxStartCheckDownloadBytes) {

@@ -88,6 +88,7 @@ func (s *server) GetOverview(
 	})
 	if detail := result.GetDetail(); detail != nil {
 		detail.Health = redactHealth(ctx, detail.GetHealth())
+		detail.Secrets, err = s.describeSecrets(ctx, detail.GetName())
 		for _, stage := range detail.GetStages() {
 			stage.Health = redactHealth(ctx, stage.GetHealth())
 		}

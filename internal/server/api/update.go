@@ -87,6 +87,9 @@ func (s *server) prepareUpdate(
 	if err := s.checkFootprint(ctx, definition); err != nil {
 		return err
 	}
+	if err := s.checkSecrets(ctx, definition, request.GetYaml()); err != nil {
+		return err
+	}
 	if update.Revision > current.Revision { // The checks would concern another definition than the one that the update replaces.
 		if current, err = s.awaitRevision(ctx, current, update.Revision); err != nil {
 			return err

@@ -31,6 +31,7 @@ import (
 	"furrow.example/furrow/internal/node/controlplane/control"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/degradation"
+	"furrow.example/furrow/internal/node/dataplane/secret"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/eventloop"
 	"furrow.example/furrow/internal/platform/wal"
@@ -204,6 +205,7 @@ func (d *Daemon) startNode() (err error) {
 			Architecture: runtime.GOARCH,
 			Handlers:     slices.Sorted(maps.Keys(config.Handlers)),
 		}},
+		Secrets:         secret.Config{SealingKey: d.credentials.DeriveSecret("sealed keys of secrets"), Entropy: cryptorand.Reader},
 		SpoolLimitBytes: config.SpoolLimit,
 		Launcher:        launcher,
 	})

@@ -75,6 +75,9 @@ type Cluster struct {
 	// bootstrapImage is the founder's disk directly after the bootstrap.
 	bootstrapImage sim.DiskImage
 
+	// enrollmentCounts counts the calls of ReplaceCredentials for each node.
+	enrollmentCounts map[string]int
+
 	editNode        func(int, *controlstate.Node)
 	protocolVersion uint32
 	wrapLauncher    func(platform.Clock, executor.Launcher) executor.Launcher
@@ -89,6 +92,8 @@ func StartCluster(options Options) (*Cluster, error) {
 		labels:    options.Labels,
 		handlers:  handlers.Stock(),
 		nodes:     map[string]*node.Node{},
+
+		enrollmentCounts: map[string]int{},
 	}
 	c.editNode, c.protocolVersion = options.EditNode, options.ProtocolVersion
 	c.wrapLauncher = options.WrapLauncher
@@ -137,6 +142,7 @@ func (c *Cluster) AddNode() *sim.Host {
 				OtherProtocolVersion: c.protocolVersion,
 			}},
 			Launcher:        launcher,
+			Secrets:         c.newSecretConfig(env.Self),
 			SpoolLimitBytes: SpoolLimitBytes,
 		}
 		if c.editNode != nil {

@@ -44,9 +44,11 @@ func (s *step) encodePayload(paddingBytes int) []byte {
 // history records the steps of one pipeline and checks the promises against them. A step is accepted once a
 // downstream task or a consumer has received its output.
 type history struct {
-	pipeline  *controlstate.Pipeline
-	steps     []*step
-	published map[ident.TaskID][]*step
+	// expectedSecret, unless it is empty, is the value with which each new step must run.
+	expectedSecret string
+	pipeline       *controlstate.Pipeline
+	steps          []*step
+	published      map[ident.TaskID][]*step
 	// accepted maps each task and input to the step that processed it.
 	accepted  map[ident.TaskID]map[*step]*step
 	violation error

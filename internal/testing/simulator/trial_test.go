@@ -34,7 +34,11 @@ func readEnvironmentNumber(t *testing.T, name string, defaultValue int) uint64 {
 
 // runTrials returns the sums of the counts of all seeds.
 func runTrials(t *testing.T, runTrial func(seed uint64) simulator.TrialResult) (map[string]int, uint64) {
-	firstSeed, seedCount := readEnvironmentNumber(t, "FURROW_SIM_FIRST_SEED", 1), readEnvironmentNumber(t, "FURROW_SIM_SEEDS", defaultSeedCount)
+	return runTrialsWithDefault(t, defaultSeedCount, runTrial)
+}
+
+func runTrialsWithDefault(t *testing.T, defaultCount int, runTrial func(seed uint64) simulator.TrialResult) (map[string]int, uint64) {
+	firstSeed, seedCount := readEnvironmentNumber(t, "FURROW_SIM_FIRST_SEED", 1), readEnvironmentNumber(t, "FURROW_SIM_SEEDS", defaultCount)
 	maxFailureCount := readEnvironmentNumber(t, "FURROW_SIM_MAX_FAILURES", 1000)
 	var failureCount atomic.Uint64
 	var mutex sync.Mutex

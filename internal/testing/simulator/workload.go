@@ -64,7 +64,7 @@ type workload struct {
 	getTime       func() time.Duration
 	hasSmallDisks func() bool
 	hasChecksums  bool
-	// liveInstances holds, for each task, epoch and version of its config, the instance that has run steps outside replay.
+	// liveInstances holds, for each task, epoch and version of its config and secret, the instance that has run steps outside replay.
 	liveInstances map[instanceKey]*tracedTask
 }
 
@@ -72,6 +72,7 @@ type instanceKey struct {
 	task     ident.TaskID
 	epoch    uint64
 	revision string
+	secret   string
 }
 
 func (w *workload) newRegistry() task.Registry {
@@ -123,7 +124,10 @@ func (t *tracedTask) Process(ctx task.Context, message task.Message) error {
 		ctx.Emit(message.Key, nil)
 		return nil
 	}
-	key := instanceKey{task: id, epoch: executor.GetBallot(ctx), revision: revision}
+	key := instanceKey{task: id, epoch: executor.GetBallot(ctx), revision: revision, secret: t.config.Secrets.Get(trialSecretKey)}
+	if t.expectedSecret != "" && key.secret != t.expectedSecret {
+		t.reportViolation("task %v ran a step with the secret %q, expected %q", id, key.secret, t.expectedSecret)
+	}
 	if other := t.liveInstances[key]; other != nil && other != t {
 		t.reportViolation("P3: task %v was restarted within epoch %d", id, key.epoch)
 	}

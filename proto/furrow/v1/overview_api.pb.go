@@ -392,8 +392,10 @@ type PipelineDetail struct {
 	IsPaused bool                   `protobuf:"varint,3,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
 	Stages   []*StageSummary        `protobuf:"bytes,4,rep,name=stages,proto3" json:"stages,omitempty"`
 	// At most 100, by health, worst first.
-	Tasks         []*TaskStatus `protobuf:"bytes,5,rep,name=tasks,proto3" json:"tasks,omitempty"`
-	Health        *Health       `protobuf:"bytes,6,opt,name=health,proto3" json:"health,omitempty"`
+	Tasks  []*TaskStatus `protobuf:"bytes,5,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	Health *Health       `protobuf:"bytes,6,opt,name=health,proto3" json:"health,omitempty"`
+	// Those that the pipeline uses.
+	Secrets       []*Secret `protobuf:"bytes,240,rep,name=secrets,proto3" json:"secrets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -466,6 +468,13 @@ func (x *PipelineDetail) GetTasks() []*TaskStatus {
 func (x *PipelineDetail) GetHealth() *Health {
 	if x != nil {
 		return x.Health
+	}
+	return nil
+}
+
+func (x *PipelineDetail) GetSecrets() []*Secret {
+	if x != nil {
+		return x.Secrets
 	}
 	return nil
 }
@@ -759,7 +768,7 @@ var File_furrow_v1_overview_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_overview_api_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfurrow/v1/overview_api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/cluster_api.proto\x1a\x1afurrow/v1/health_api.proto\x1a\x1cfurrow/v1/pipeline_api.proto\"H\n" +
+	"\x1cfurrow/v1/overview_api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/cluster_api.proto\x1a\x1afurrow/v1/health_api.proto\x1a\x1cfurrow/v1/pipeline_api.proto\x1a\x1afurrow/v1/secret_api.proto\"H\n" +
 	"\x12GetOverviewRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x16\n" +
 	"\x06filter\x18\x02 \x01(\tR\x06filter\"\xe6\x04\n" +
@@ -800,14 +809,15 @@ const file_furrow_v1_overview_api_proto_rawDesc = "" +
 	"\x0fPipelineSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
 	"\bactivity\x18\x02 \x01(\v2\x13.furrow.v1.ActivityR\bactivity\x12)\n" +
-	"\x06health\x18\x03 \x01(\v2\x11.furrow.v1.HealthR\x06health\"\xe6\x01\n" +
+	"\x06health\x18\x03 \x01(\v2\x11.furrow.v1.HealthR\x06health\"\x94\x02\n" +
 	"\x0ePipelineDetail\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1b\n" +
 	"\tis_paused\x18\x03 \x01(\bR\bisPaused\x12/\n" +
 	"\x06stages\x18\x04 \x03(\v2\x17.furrow.v1.StageSummaryR\x06stages\x12+\n" +
 	"\x05tasks\x18\x05 \x03(\v2\x15.furrow.v1.TaskStatusR\x05tasks\x12)\n" +
-	"\x06health\x18\x06 \x01(\v2\x11.furrow.v1.HealthR\x06health\"\xb8\x01\n" +
+	"\x06health\x18\x06 \x01(\v2\x11.furrow.v1.HealthR\x06health\x12,\n" +
+	"\asecrets\x18\xf0\x01 \x03(\v2\x11.furrow.v1.SecretR\asecrets\"\xb8\x01\n" +
 	"\fStageSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06inputs\x18\x02 \x03(\tR\x06inputs\x12 \n" +
@@ -870,6 +880,7 @@ var file_furrow_v1_overview_api_proto_goTypes = []any{
 	(*Node)(nil),               // 10: furrow.v1.Node
 	(*Health)(nil),             // 11: furrow.v1.Health
 	(*TaskStatus)(nil),         // 12: furrow.v1.TaskStatus
+	(*Secret)(nil),             // 13: furrow.v1.Secret
 }
 var file_furrow_v1_overview_api_proto_depIdxs = []int32{
 	10, // 0: furrow.v1.Overview.nodes:type_name -> furrow.v1.Node
@@ -884,14 +895,15 @@ var file_furrow_v1_overview_api_proto_depIdxs = []int32{
 	5,  // 9: furrow.v1.PipelineDetail.stages:type_name -> furrow.v1.StageSummary
 	12, // 10: furrow.v1.PipelineDetail.tasks:type_name -> furrow.v1.TaskStatus
 	11, // 11: furrow.v1.PipelineDetail.health:type_name -> furrow.v1.Health
-	2,  // 12: furrow.v1.StageSummary.activity:type_name -> furrow.v1.Activity
-	11, // 13: furrow.v1.StageSummary.health:type_name -> furrow.v1.Health
-	7,  // 14: furrow.v1.Event.quorum_loss:type_name -> furrow.v1.QuorumLoss
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	13, // 12: furrow.v1.PipelineDetail.secrets:type_name -> furrow.v1.Secret
+	2,  // 13: furrow.v1.StageSummary.activity:type_name -> furrow.v1.Activity
+	11, // 14: furrow.v1.StageSummary.health:type_name -> furrow.v1.Health
+	7,  // 15: furrow.v1.Event.quorum_loss:type_name -> furrow.v1.QuorumLoss
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_overview_api_proto_init() }
@@ -902,6 +914,7 @@ func file_furrow_v1_overview_api_proto_init() {
 	file_furrow_v1_cluster_api_proto_init()
 	file_furrow_v1_health_api_proto_init()
 	file_furrow_v1_pipeline_api_proto_init()
+	file_furrow_v1_secret_api_proto_init()
 	file_furrow_v1_overview_api_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

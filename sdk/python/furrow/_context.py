@@ -11,6 +11,7 @@ from typing import NamedTuple, TypeVar, cast
 
 from furrow._record_scope import is_in_executor, is_recording, open_scope
 from furrow._record_tags import compute_signature, decode_tag, encode_tag, select_record
+from furrow._secrets import redact_text
 
 START_TIMER = "furrow.start"
 _UNIX_EPOCH = datetime.fromtimestamp(0, timezone.utc)
@@ -238,7 +239,7 @@ def _compute_record(compute: Callable[[], object]) -> Record:
         if not isinstance(value, Awaitable | Generator | AsyncGenerator):
             return Record(pickle.dumps(value), "")
     except Exception as error:
-        return Record(b"", f"{type(error).__name__}: {error}")
+        return Record(b"", redact_text(f"{type(error).__name__}: {error}"))
     raise TypeError(f"the function passed to record returned a {type(value).__name__}; expected a computed value")
 
 

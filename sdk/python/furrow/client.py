@@ -3,6 +3,7 @@
 import base64
 import os
 import time
+import uuid
 import warnings
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import closing, contextmanager
@@ -15,7 +16,7 @@ from furrow._connection import Connection, FurrowError
 from furrow._producer import Producer
 from furrow._spool import DEFAULT_SPOOL_ADDRESS, SpoolProducer
 
-__all__ = ["Client", "Consumer", "FurrowError", "Producer", "Result", "SpoolProducer"]
+__all__ = ["Client", "Consumer", "FurrowError", "Producer", "Result", "Secret", "SpoolProducer"]
 
 
 class Result(NamedTuple):
@@ -27,6 +28,14 @@ class Result(NamedTuple):
     stage: str
     partition: int
     sequence: int
+
+
+class Secret(NamedTuple):
+    """Describes a secret without its value. used_by has each stage as PIPELINE/STAGE."""
+
+    name: str
+    version: int
+    used_by: list[str]
 
 
 class Consumer:
@@ -180,6 +189,25 @@ class Client:
     def create_consumer(self, pipeline: str, name: str, *, stage: str = "", dead_letters: bool = False) -> Consumer:
         """Read the results, or the dead letters, of stage or of all stages that have any."""
         return Consumer(self._connection, pipeline, stage, name, dead_letters)
+
+    def set_secret(self, name: str, value: str) -> None:
+        """Create a secret, or replace its value and so restart the tasks that use it."""
+        self._change_secret("SetSecret", {"name": name, "value": value})
+
+    def list_secrets(self) -> list[Secret]:
+        """Describe all secrets, ordered by name."""
+        secrets = self._connection.call_procedure("SecretService/ListSecrets", {}).get("secrets", [])
+        return [Secret(fields["name"], int(fields["version"]), fields.get("usedBy", [])) for fields in secrets]
+
+    def delete_secret(self, name: str) -> None:
+        """Delete a secret. CONFLICT is raised while a stage uses it."""
+        self._change_secret("DeleteSecret", {"name": name})
+
+    def _change_secret(self, procedure: str, request: dict[str, str]) -> None:
+        """The id and the epoch keep a retry from undoing a later change."""
+        epoch = self._connection.call_procedure("Discover", {}).get("requestEpoch", "0")
+        request = {**request, "requestId": str(uuid.uuid4()), "requestEpoch": epoch}
+        self._connection.call_procedure(f"SecretService/{procedure}", request)
 
     def close(self) -> None:
         """Close the socket."""

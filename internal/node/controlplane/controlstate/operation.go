@@ -44,6 +44,10 @@ const (
 	nodeOutdated
 	importSuperseded
 	requestExpired
+	secretNotFound
+	secretInUse
+	secretMissing
+	tooManySecrets
 )
 
 var failures = [...]errcode.Error{
@@ -63,6 +67,10 @@ var failures = [...]errcode.Error{
 	nodeOutdated:     {Code: errcode.Conflict, Message: "the cluster uses a later protocol version; upgrade the node"},
 	importSuperseded: {Code: errcode.Conflict, Message: "the pipeline is not paused, or another import has started"},
 	requestExpired:   {Code: errcode.Conflict, Message: "the request is too old to tell whether it was executed; check the state before you send a new one"},
+	secretNotFound:   {Code: errcode.NotFound, Message: "the secret does not exist"},
+	secretInUse:      {Code: errcode.Conflict, Message: "a stage uses the secret"},
+	secretMissing:    {Code: errcode.InvalidSpec, Message: "a stage uses a secret that does not exist"},
+	tooManySecrets:   {Code: errcode.TooLarge, Message: fmt.Sprintf("the cluster has %d secrets, which is the limit", MaxSecretCount)},
 }
 
 func explainVerdict(operation Operation, result verdict) error {

@@ -20,6 +20,7 @@ func (o CreatePipeline) String() string { return fmt.Sprintf("create pipeline %q
 
 func (o CreatePipeline) addKeys(keys *ConflictKeys) {
 	keys.addRead(allPipelineNamesKey)
+	keys.addRead(allSecretsKey)
 	keys.addWrite(hashPipelineName(o.Spec.GetName()))
 	keys.addWrite(hashPipeline(o.ID))
 }
@@ -28,6 +29,9 @@ func (o CreatePipeline) apply(state *State) verdict {
 	pipeline := Pipeline{ID: o.ID, Spec: state.interner.internSpec(o.Spec), Revision: 1}
 	if result := state.checkNewPipeline(&pipeline); result != succeeded {
 		return result
+	}
+	if state.CheckSecretsExist(o.Spec) != nil {
+		return secretMissing
 	}
 	state.storePipeline(pipeline)
 	for _, id := range pipeline.listAllTaskIDs() {
@@ -63,7 +67,11 @@ type UpdatePipeline struct {
 func (o UpdatePipeline) String() string {
 	return fmt.Sprintf("update pipeline %q at revision %d", o.Spec.GetName(), o.Revision)
 }
-func (o UpdatePipeline) addKeys(keys *ConflictKeys) { keys.addWrite(hashPipeline(o.ID)) }
+
+func (o UpdatePipeline) addKeys(keys *ConflictKeys) {
+	keys.addRead(allSecretsKey)
+	keys.addWrite(hashPipeline(o.ID))
+}
 
 func (o UpdatePipeline) apply(state *State) verdict {
 	pipeline, found := state.Pipeline(o.ID)
@@ -72,6 +80,8 @@ func (o UpdatePipeline) apply(state *State) verdict {
 		return pipelineNotFound
 	case pipeline.Revision != o.Revision:
 		return revisionChanged
+	case state.CheckSecretsExist(o.Spec) != nil:
+		return secretMissing
 	}
 	updated := *pipeline
 	updated.Spec, updated.Layout, updated.Revision = o.Spec, nil, o.Revision+1
@@ -114,8 +124,12 @@ type ReleaseTask struct {
 	ResultCount, DeadLetterCount uint64
 }
 
-func (o ReleaseTask) String() string             { return fmt.Sprintf("release task %s", o.Task) }
-func (o ReleaseTask) addKeys(keys *ConflictKeys) { keys.addWrite(hashPipeline(o.Task.Pipeline())) }
+func (o ReleaseTask) String() string { return fmt.Sprintf("release task %s", o.Task) }
+
+func (o ReleaseTask) addKeys(keys *ConflictKeys) {
+	keys.addRead(allSecretsKey)
+	keys.addWrite(hashPipeline(o.Task.Pipeline()))
+}
 
 func (o ReleaseTask) apply(state *State) verdict {
 	if _, found := state.Task(o.Task); !found {

@@ -16,6 +16,8 @@ import (
 // listOperations returns every kind of operation over a domain small enough that most pairs share an argument.
 func listOperations() []Operation {
 	operations := []Operation{RevokeToken{"A"}, RevokeToken{"B"}, SetFadeTimeout{time.Second}, SetFadeTimeout{2 * time.Second}}
+	operations = append(operations, newSetSecret("s", 1), newSetSecret("s", 2), DeleteSecret{"s"},
+		CreatePipeline{2, newSpecWithSecret("q", "s")}, UpdatePipeline{ID: 1, Revision: 1, Spec: newSpecWithSecret("p", "s")})
 	for _, member := range []ident.Member{upMember, restarted, downMember} {
 		operations = append(operations,
 			Join{Node{Member: member, Zone: "z"}}, MarkDown{member, 1}, Drain{member}, CancelDrain{member}, Remove{member, 1}, Revoke{member.Name},

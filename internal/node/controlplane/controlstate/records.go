@@ -145,6 +145,7 @@ type Change struct {
 	Nodes     []string
 	Pipelines []ident.PipelineID
 	Tasks     []ident.TaskID
+	Secrets   []string
 	// Tokens holds the ids of revoked API tokens.
 	Tokens []string
 	// Voters is set when the configuration epoch changed, even if the voters stayed the same.
@@ -153,7 +154,7 @@ type Change struct {
 
 // IsEmpty reports whether nothing changed.
 func (c Change) IsEmpty() bool {
-	return len(c.Nodes) == 0 && len(c.Pipelines) == 0 && len(c.Tasks) == 0 && len(c.Tokens) == 0 && !c.Voters
+	return len(c.Nodes) == 0 && len(c.Pipelines) == 0 && len(c.Tasks) == 0 && len(c.Secrets) == 0 && len(c.Tokens) == 0 && !c.Voters
 }
 
 func sortUnique[T cmp.Ordered](values []T) []T {

@@ -59,6 +59,10 @@ func decodeOperation(encoded *controlstatepb.Operation) Operation {
 		return Remove{Member: ident.DecodeMember(kind.Remove.GetMember()), JoinCount: kind.Remove.GetJoinCount()}
 	case *controlstatepb.Operation_Revoke:
 		return Revoke{Name: kind.Revoke}
+	case *controlstatepb.Operation_SetSecret:
+		return SetSecret{Secret: kind.SetSecret}
+	case *controlstatepb.Operation_DeleteSecret:
+		return DeleteSecret{Name: kind.DeleteSecret}
 	case *controlstatepb.Operation_RevokeToken:
 		return RevokeToken{ID: kind.RevokeToken}
 	case *controlstatepb.Operation_CreatePipeline:

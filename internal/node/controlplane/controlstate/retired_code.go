@@ -88,7 +88,11 @@ type SetMinRevision struct {
 func (o SetMinRevision) String() string {
 	return fmt.Sprintf("set the minimum revision of task %s at epoch %d to %d", o.Task, o.Epoch, o.Revision)
 }
-func (o SetMinRevision) addKeys(keys *ConflictKeys) { keys.addTask(o.Task) }
+
+func (o SetMinRevision) addKeys(keys *ConflictKeys) {
+	keys.addRead(allSecretsKey)
+	keys.addTask(o.Task)
+}
 
 func (o SetMinRevision) apply(state *State) verdict {
 	task, result := state.matchTask(o.Task, o.Epoch)

@@ -29,6 +29,7 @@ func (s *State) encodeHeader() *controlstatepb.Snapshot {
 		RevokedNames:    slices.Clone(s.revokedNames.keys),
 		DrainedMembers:  ident.EncodeMembers(s.drainedMembers.values),
 		SpoolDisks:      ident.EncodeMembers(s.spoolDisks.values),
+		Secrets:         s.Secrets(),
 		RevokedTokens:   slices.Clone(s.revokedTokens.keys),
 		Proposals:       s.proposals.encode(),
 		Submissions:     s.submissions.encode(),
@@ -75,6 +76,9 @@ func DecodeState(snapshot *controlstatepb.Snapshot) (*State, error) {
 		state.spoolDisks.put(member.Name, member)
 	}
 	state.decodeGeography(snapshot)
+	for _, secret := range snapshot.GetSecrets() {
+		state.secrets.put(secret.GetName(), secret)
+	}
 	for _, id := range snapshot.GetRevokedTokens() {
 		state.revokedTokens.put(id, struct{}{})
 	}
@@ -171,6 +175,8 @@ func (s *State) Replace(newer *State) {
 		func(_, _ struct{}) bool { return true })
 	change.Tokens = appendDifferences(change.Tokens, &s.revokedTokens, &newer.revokedTokens,
 		func(_, _ struct{}) bool { return true })
+	change.Secrets = appendDifferences(change.Secrets, &s.secrets, &newer.secrets,
+		func(a, b *Secret) bool { return a.GetKeyId() == b.GetKeyId() && a.GetVersion() == b.GetVersion() })
 	// A node's version starts again after its removal.
 	change.Nodes = appendDifferences(change.Nodes, &s.nodes, &newer.nodes, func(a, b *Node) bool {
 		return a.Version == b.Version && a.Member == b.Member && a.Status == b.Status && a.JoinCount == b.JoinCount

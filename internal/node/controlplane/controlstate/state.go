@@ -27,6 +27,7 @@ type State struct {
 	drainedMembers  table[string, ident.Member] // Removed while draining.
 	spoolDisks      table[string, ident.Member] // See SetSpoolDisk.
 	surveys         table[string, *Survey]
+	secrets         table[string, *Secret]
 	revokedTokens   table[string, struct{}]
 	pipelines       table[ident.PipelineID, *Pipeline]
 	pipelinesByName table[string, *Pipeline]
@@ -138,6 +139,7 @@ func (s *State) TakeChange() Change {
 		Nodes:     sortUnique(change.Nodes),
 		Pipelines: sortUnique(change.Pipelines),
 		Tasks:     sortUnique(change.Tasks),
+		Secrets:   sortUnique(change.Secrets),
 		Tokens:    sortUnique(change.Tokens),
 		Voters:    change.Voters,
 	}

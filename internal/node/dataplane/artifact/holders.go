@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"furrow.example/furrow/internal/base/rendezvous"
 	"furrow.example/furrow/internal/model/chunktree"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/model/spec"
@@ -123,33 +122,9 @@ func listReferencedHashes(state *controlstate.State, pipeline *controlstate.Pipe
 	return ListHashes(&furrowv1.PipelineSpec{Stages: stages})
 }
 
-// rankNodes returns the nodes that are not down, in the rendezvous order of holderKey.
-func rankNodes(state *controlstate.State, holderKey string) []*controlstate.Node {
-	key := rendezvous.NewKey("artifact", holderKey)
-	nodes := slices.DeleteFunc(slices.Clone(state.Nodes()), func(node *controlstate.Node) bool { return node.Status == controlstate.NodeDown })
-	slices.SortFunc(nodes, func(a, b *controlstate.Node) int {
-		return cmp.Compare(key.Score(a.Member.Name), key.Score(b.Member.Name))
-	})
-	return nodes
-}
-
-// chooseHolders returns up to holderCount nodes. It prefers nodes that are not draining, and then distinct zones.
-func chooseHolders(state *controlstate.State, holderKey string, isExcluded func(*controlstate.Node) bool) (holders []ident.Member) {
-	ranked, isZoneUsed := rankNodes(state, holderKey), map[string]bool{}
-	for _, isEligible := range []func(*controlstate.Node) bool{
-		func(node *controlstate.Node) bool {
-			return node.Status == controlstate.NodeUp && !isZoneUsed[node.Zone]
-		},
-		func(node *controlstate.Node) bool { return node.Status == controlstate.NodeUp },
-		func(*controlstate.Node) bool { return true },
-	} {
-		for _, node := range ranked {
-			if len(holders) < holderCount && isEligible(node) && !isExcluded(node) && !slices.Contains(holders, node.Member) {
-				holders, isZoneUsed[node.Zone] = append(holders, node.Member), true
-			}
-		}
-	}
-	return holders
+// chooseHolders returns up to holderCount nodes.
+func chooseHolders(state *controlstate.State, holderKey string, isExcluded func(*controlstate.Node) bool) []ident.Member {
+	return controlstate.SelectHolders(slices.DeleteFunc(state.RankLiveNodes("artifact", holderKey), isExcluded), holderCount)
 }
 
 // listSources returns all other nodes that are not down: the holders, the users from the nearest, and then the rest from
@@ -159,7 +134,7 @@ func (s *Service) listSources(hash string) []string {
 	slices.SortStableFunc(users, func(a, b *controlstate.Node) int {
 		return cmp.Compare(s.measureDistance(a.Member.Name), s.measureDistance(b.Member.Name))
 	})
-	names, others := s.ListHolders(hash, "", 0), rankNodes(state, s.getHolderKey(hash, ""))
+	names, others := s.ListHolders(hash, "", 0), state.RankLiveNodes("artifact", s.getHolderKey(hash, ""))
 	slices.SortStableFunc(others, func(a, b *controlstate.Node) int { return cmp.Compare(b.DiskLimit, a.DiskLimit) })
 	for _, node := range slices.Concat(users, others) {
 		names = append(names, node.Member.Name)

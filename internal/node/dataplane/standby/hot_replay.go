@@ -113,6 +113,8 @@ func (h *hotReplay) advanceReplay() {
 	s.inbox.FollowLayout()
 	code, err := taskcode.SelectForReplay(pipeline, s.id, h.history)
 	switch {
+	case s.instance.HasOutdatedSecrets():
+		h.RestartReplay()
 	case err != nil || !s.instance.Adopt(code):
 		h.abandonReplay("the log has steps of other code")
 	case s.instance.Err != nil:

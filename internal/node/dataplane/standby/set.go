@@ -139,7 +139,7 @@ func (s *Set) handleTick() {
 		if needsStart := existing.followCheckpoints(false); needsStart {
 			s.downlink.queueCatchUp(existing)
 		}
-		if s.tickCount%ticksPerRenewal == 0 || existing.awaitsStability {
+		if s.tickCount%ticksPerRenewal == 0 || existing.awaitsStability || existing.instance != nil && existing.instance.HasOutdatedSecrets() {
 			s.renew(existing)
 		}
 	}

@@ -99,7 +99,7 @@ func (s *Supervisor) IsBehindCheckpoint() bool { return s.replayer.IsBehindCheck
 func (r *Running) DescribeStart(isExhausted func(upstream ident.TaskID) bool) (condition taskstatus.Condition, isStarting bool) {
 	switch {
 	case r.instance == nil || !r.instance.IsReady:
-		return taskstatus.NewCondition(taskstatus.Recovering, "the task's code is starting"), true
+		return taskstatus.NewCondition(taskstatus.Recovering, r.instance.ExplainWait()), true
 	case r.replayer == nil:
 		return condition, false
 	case r.Router.AwaitsUndoneChange() && r.Appender.State().GetLayoutReaders() != nil:

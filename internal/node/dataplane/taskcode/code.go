@@ -32,7 +32,8 @@ func GetCurrent(pipeline *controlstate.Pipeline, id ident.TaskID) Code {
 // Adopt replaces c with next if an instance of one serves for the other, and otherwise reports false.
 func (c *Code) Adopt(next Code) bool {
 	isEquivalent := c.Stage == next.Stage ||
-		spec.HasSameCode(c.Stage, next.Stage) && c.Stage.MemoryBytes == next.Stage.MemoryBytes && c.Stage.TimeoutMs == next.Stage.TimeoutMs
+		spec.HasSameCode(c.Stage, next.Stage) && c.Stage.MemoryBytes == next.Stage.MemoryBytes && c.Stage.TimeoutMs == next.Stage.TimeoutMs &&
+			maps.Equal(c.Stage.Secrets, next.Stage.Secrets)
 	if isEquivalent {
 		*c = next
 	}

@@ -13,7 +13,7 @@ import (
 type Instance struct {
 	executor.Instance
 	Code
-	// When the launch ends, either IsReady or Err is set, and OnLaunch runs.
+	// When the launch ends, either IsReady or Err is set, and OnLaunch runs. It also runs after the rotation of a secret.
 	IsReady  bool
 	Traits   executor.Traits
 	Err      error
@@ -44,7 +44,29 @@ func Launch(launcher executor.Launcher, id ident.TaskID, pipeline *controlstate.
 		launched.IsReady, launched.Traits, launched.Err = err == nil, traits, err
 		launched.OnLaunch()
 	})
+	if user, hasSecrets := launched.Instance.(executor.SecretUser); hasSecrets {
+		user.WatchRotation(func() { launched.OnLaunch() })
+	}
 	return launched
+}
+
+// HasOutdatedSecrets reports whether a secret of the instance has a new value on this node.
+func (i *Instance) HasOutdatedSecrets() bool {
+	user, hasSecrets := i.Instance.(executor.SecretUser)
+	return hasSecrets && user.HasOutdatedSecrets()
+}
+
+// Adopt is Code.Adopt, but also reports false after the rotation of a secret.
+func (i *Instance) Adopt(next Code) bool { return !i.HasOutdatedSecrets() && i.Code.Adopt(next) }
+
+// ExplainWait returns why the instance, which may be nil, is not ready.
+func (i *Instance) ExplainWait() string {
+	if i != nil {
+		if user, hasSecrets := i.Instance.(executor.SecretUser); hasSecrets && user.ExplainWait() != "" {
+			return user.ExplainWait()
+		}
+	}
+	return "the task's code is starting"
 }
 
 // NewDeferred returns a placeholder for an instance of code, which never becomes ready.

@@ -47,7 +47,7 @@ type Service struct {
 	SuspendPublishing func(suspensionID uint64, pipeline ident.PipelineID)
 	// ListSpools, if not nil, returns the spools of this node.
 	ListSpools func() []*furrowv1.Spool
-	// HasNeededArtifact, if not nil, is artifact.Service.HasNeededCopy.
+	// HasNeededArtifact, if not nil, reports artifact.Service.HasNeededCopy or secret.Service.HasNeededKey.
 	HasNeededArtifact func() bool
 	// IsDownloading, if not nil, is artifact.Service.IsDownloading.
 	IsDownloading func(task ident.TaskID) bool

@@ -42,10 +42,19 @@ export function renderPipelineDetail(detail, requestedName, pipelineCount) {
         taskCount > detail.tasks.length && `${detail.tasks.length} listed`, detail.isPaused && "paused"))),
     renderHealth(detail.health),
     createElement("div", { class: "graph" }, renderGraph(detail.stages)),
+    renderSecrets(detail),
     createElement("div", { class: "tasks" }, createElement("table", {},
       createElement("thead", {}, createElement("tr", {}, ["Task", ...TASK_COLUMNS].map((name) => createElement("th", {}, name)))),
       detail.tasks.map(renderTask))),
   ];
+}
+
+function renderSecrets({ name: pipeline, secrets = [] }) {
+  return createElement("div", { class: "secrets", hidden: secrets.length === 0 && "" }, secrets.map(({ name, version, usedBy, holders = [] }) => {
+    const stages = usedBy.filter((user) => user.startsWith(`${pipeline}/`)).map((user) => user.slice(pipeline.length + 1));
+    return createElement("p", { class: "note" }, "Secret ", createElement("code", {}, name), " ",
+      joinNotes(`version ${version}`, `used by ${stages.join(", ")}`, `held by ${holders.join(", ")}`));
+  }));
 }
 
 function renderHealth(health) {

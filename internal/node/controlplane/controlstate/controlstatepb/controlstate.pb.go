@@ -171,6 +171,8 @@ type Operation struct {
 	//	*Operation_SetSpoolDisk
 	//	*Operation_RecordConsumerDeletion
 	//	*Operation_SetFadeTimeoutMs
+	//	*Operation_SetSecret
+	//	*Operation_DeleteSecret
 	//	*Operation_SetSurvey
 	//	*Operation_SetCell
 	//	*Operation_SetHome
@@ -471,6 +473,24 @@ func (x *Operation) GetSetFadeTimeoutMs() uint32 {
 	return 0
 }
 
+func (x *Operation) GetSetSecret() *Secret {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_SetSecret); ok {
+			return x.SetSecret
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetDeleteSecret() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_DeleteSecret); ok {
+			return x.DeleteSecret
+		}
+	}
+	return ""
+}
+
 func (x *Operation) GetSetSurvey() *CellSurvey {
 	if x != nil {
 		if x, ok := x.Kind.(*Operation_SetSurvey); ok {
@@ -628,6 +648,14 @@ type Operation_SetFadeTimeoutMs struct {
 	SetFadeTimeoutMs uint32 `protobuf:"varint,100,opt,name=set_fade_timeout_ms,json=setFadeTimeoutMs,proto3,oneof"`
 }
 
+type Operation_SetSecret struct {
+	SetSecret *Secret `protobuf:"bytes,240,opt,name=set_secret,json=setSecret,proto3,oneof"`
+}
+
+type Operation_DeleteSecret struct {
+	DeleteSecret string `protobuf:"bytes,241,opt,name=delete_secret,json=deleteSecret,proto3,oneof"`
+}
+
 type Operation_SetSurvey struct {
 	SetSurvey *CellSurvey `protobuf:"bytes,110,opt,name=set_survey,json=setSurvey,proto3,oneof"`
 }
@@ -696,11 +724,94 @@ func (*Operation_RecordConsumerDeletion) isOperation_Kind() {}
 
 func (*Operation_SetFadeTimeoutMs) isOperation_Kind() {}
 
+func (*Operation_SetSecret) isOperation_Kind() {}
+
+func (*Operation_DeleteSecret) isOperation_Kind() {}
+
 func (*Operation_SetSurvey) isOperation_Kind() {}
 
 func (*Operation_SetCell) isOperation_Kind() {}
 
 func (*Operation_SetHome) isOperation_Kind() {}
+
+// Secret is the record of a secret. It needs protocol version 4.
+type Secret struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Names the key of ciphertext, which only some nodes have.
+	KeyId      uint64 `protobuf:"fixed64,2,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	Ciphertext []byte `protobuf:"bytes,3,opt,name=ciphertext,proto3" json:"ciphertext,omitempty"`
+	// Counts the values since the secret was created.
+	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	SetUnixTimeMs int64  `protobuf:"varint,5,opt,name=set_unix_time_ms,json=setUnixTimeMs,proto3" json:"set_unix_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Secret) Reset() {
+	*x = Secret{}
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Secret) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Secret) ProtoMessage() {}
+
+func (x *Secret) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Secret.ProtoReflect.Descriptor instead.
+func (*Secret) Descriptor() ([]byte, []int) {
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Secret) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Secret) GetKeyId() uint64 {
+	if x != nil {
+		return x.KeyId
+	}
+	return 0
+}
+
+func (x *Secret) GetCiphertext() []byte {
+	if x != nil {
+		return x.Ciphertext
+	}
+	return nil
+}
+
+func (x *Secret) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Secret) GetSetUnixTimeMs() int64 {
+	if x != nil {
+		return x.SetUnixTimeMs
+	}
+	return 0
+}
 
 // SetSpoolDisk holds the arguments of controlstate.SetSpoolDisk.
 type SetSpoolDisk struct {
@@ -713,7 +824,7 @@ type SetSpoolDisk struct {
 
 func (x *SetSpoolDisk) Reset() {
 	*x = SetSpoolDisk{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[3]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +836,7 @@ func (x *SetSpoolDisk) String() string {
 func (*SetSpoolDisk) ProtoMessage() {}
 
 func (x *SetSpoolDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[3]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +849,7 @@ func (x *SetSpoolDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSpoolDisk.ProtoReflect.Descriptor instead.
 func (*SetSpoolDisk) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{3}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SetSpoolDisk) GetMember() *identpb.Member {
@@ -769,7 +880,7 @@ type ReportConsumers struct {
 
 func (x *ReportConsumers) Reset() {
 	*x = ReportConsumers{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[4]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +892,7 @@ func (x *ReportConsumers) String() string {
 func (*ReportConsumers) ProtoMessage() {}
 
 func (x *ReportConsumers) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[4]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +905,7 @@ func (x *ReportConsumers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportConsumers.ProtoReflect.Descriptor instead.
 func (*ReportConsumers) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{4}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReportConsumers) GetTask() uint64 {
@@ -844,7 +955,7 @@ type SetOrphanedConsumer struct {
 
 func (x *SetOrphanedConsumer) Reset() {
 	*x = SetOrphanedConsumer{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[5]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +967,7 @@ func (x *SetOrphanedConsumer) String() string {
 func (*SetOrphanedConsumer) ProtoMessage() {}
 
 func (x *SetOrphanedConsumer) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[5]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +980,7 @@ func (x *SetOrphanedConsumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOrphanedConsumer.ProtoReflect.Descriptor instead.
 func (*SetOrphanedConsumer) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{5}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SetOrphanedConsumer) GetTask() uint64 {
@@ -907,7 +1018,7 @@ type StateImport struct {
 
 func (x *StateImport) Reset() {
 	*x = StateImport{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[6]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1030,7 @@ func (x *StateImport) String() string {
 func (*StateImport) ProtoMessage() {}
 
 func (x *StateImport) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[6]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1043,7 @@ func (x *StateImport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateImport.ProtoReflect.Descriptor instead.
 func (*StateImport) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{6}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StateImport) GetTask() uint64 {
@@ -974,7 +1085,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[7]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1097,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[7]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1110,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{7}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Admission) GetMember() *identpb.Member {
@@ -1034,7 +1145,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[8]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1157,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[8]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1170,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{8}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Assignment) GetTask() uint64 {
@@ -1131,7 +1242,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[9]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1254,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[9]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1267,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{9}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Recovery) GetNeedsHotStandby() bool {
@@ -1199,7 +1310,7 @@ type SetRecovery struct {
 
 func (x *SetRecovery) Reset() {
 	*x = SetRecovery{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[10]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1322,7 @@ func (x *SetRecovery) String() string {
 func (*SetRecovery) ProtoMessage() {}
 
 func (x *SetRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[10]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1335,7 @@ func (x *SetRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRecovery.ProtoReflect.Descriptor instead.
 func (*SetRecovery) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{10}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetRecovery) GetTask() uint64 {
@@ -1261,7 +1372,7 @@ type SetDegraded struct {
 
 func (x *SetDegraded) Reset() {
 	*x = SetDegraded{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[11]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1384,7 @@ func (x *SetDegraded) String() string {
 func (*SetDegraded) ProtoMessage() {}
 
 func (x *SetDegraded) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[11]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1397,7 @@ func (x *SetDegraded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDegraded.ProtoReflect.Descriptor instead.
 func (*SetDegraded) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{11}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetDegraded) GetMember() *identpb.Member {
@@ -1329,7 +1440,7 @@ type SetLoad struct {
 
 func (x *SetLoad) Reset() {
 	*x = SetLoad{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[12]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1452,7 @@ func (x *SetLoad) String() string {
 func (*SetLoad) ProtoMessage() {}
 
 func (x *SetLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[12]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1465,7 @@ func (x *SetLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLoad.ProtoReflect.Descriptor instead.
 func (*SetLoad) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{12}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetLoad) GetTask() uint64 {
@@ -1390,7 +1501,7 @@ type SetMinRevision struct {
 
 func (x *SetMinRevision) Reset() {
 	*x = SetMinRevision{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[13]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1513,7 @@ func (x *SetMinRevision) String() string {
 func (*SetMinRevision) ProtoMessage() {}
 
 func (x *SetMinRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[13]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1526,7 @@ func (x *SetMinRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMinRevision.ProtoReflect.Descriptor instead.
 func (*SetMinRevision) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{13}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetMinRevision) GetTask() uint64 {
@@ -1450,7 +1561,7 @@ type SetWitnesses struct {
 
 func (x *SetWitnesses) Reset() {
 	*x = SetWitnesses{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[14]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1573,7 @@ func (x *SetWitnesses) String() string {
 func (*SetWitnesses) ProtoMessage() {}
 
 func (x *SetWitnesses) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[14]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1586,7 @@ func (x *SetWitnesses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetWitnesses.ProtoReflect.Descriptor instead.
 func (*SetWitnesses) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{14}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetWitnesses) GetTasks() []*SetWitnesses_Change {
@@ -1517,7 +1628,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[15]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1640,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[15]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1653,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{15}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Node) GetMember() *identpb.Member {
@@ -1674,7 +1785,7 @@ type Pipeline struct {
 
 func (x *Pipeline) Reset() {
 	*x = Pipeline{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[16]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1797,7 @@ func (x *Pipeline) String() string {
 func (*Pipeline) ProtoMessage() {}
 
 func (x *Pipeline) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[16]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1810,7 @@ func (x *Pipeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pipeline.ProtoReflect.Descriptor instead.
 func (*Pipeline) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{16}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Pipeline) GetId() uint64 {
@@ -1812,7 +1923,7 @@ type ConsumerDeletion struct {
 
 func (x *ConsumerDeletion) Reset() {
 	*x = ConsumerDeletion{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[17]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +1935,7 @@ func (x *ConsumerDeletion) String() string {
 func (*ConsumerDeletion) ProtoMessage() {}
 
 func (x *ConsumerDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[17]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +1948,7 @@ func (x *ConsumerDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerDeletion.ProtoReflect.Descriptor instead.
 func (*ConsumerDeletion) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{17}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ConsumerDeletion) GetConsumer() string {
@@ -1902,7 +2013,7 @@ type StageCode struct {
 
 func (x *StageCode) Reset() {
 	*x = StageCode{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[18]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +2025,7 @@ func (x *StageCode) String() string {
 func (*StageCode) ProtoMessage() {}
 
 func (x *StageCode) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[18]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2038,7 @@ func (x *StageCode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageCode.ProtoReflect.Descriptor instead.
 func (*StageCode) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{18}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StageCode) GetStageIndex() uint32 {
@@ -1970,7 +2081,7 @@ type TaskList struct {
 
 func (x *TaskList) Reset() {
 	*x = TaskList{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[19]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +2093,7 @@ func (x *TaskList) String() string {
 func (*TaskList) ProtoMessage() {}
 
 func (x *TaskList) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[19]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +2106,7 @@ func (x *TaskList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskList.ProtoReflect.Descriptor instead.
 func (*TaskList) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{19}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TaskList) GetMembers() []*identpb.Member {
@@ -2033,7 +2144,7 @@ type ExecutedRequests struct {
 
 func (x *ExecutedRequests) Reset() {
 	*x = ExecutedRequests{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[20]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2156,7 @@ func (x *ExecutedRequests) String() string {
 func (*ExecutedRequests) ProtoMessage() {}
 
 func (x *ExecutedRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[20]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2169,7 @@ func (x *ExecutedRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecutedRequests.ProtoReflect.Descriptor instead.
 func (*ExecutedRequests) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{20}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ExecutedRequests) GetIds() []uint64 {
@@ -2110,6 +2221,8 @@ type Snapshot struct {
 	EvictedSubmissionEpoch uint64 `protobuf:"varint,20,opt,name=evicted_submission_epoch,json=evictedSubmissionEpoch,proto3" json:"evicted_submission_epoch,omitempty"`
 	// The members that SetSpoolDisk has recorded, by name. Empty below protocol version 3.
 	SpoolDisks []*identpb.Member `protobuf:"bytes,30,rep,name=spool_disks,json=spoolDisks,proto3" json:"spool_disks,omitempty"`
+	// Sorted by name. Empty below protocol version 4.
+	Secrets []*Secret `protobuf:"bytes,240,rep,name=secrets,proto3" json:"secrets,omitempty"`
 	// The value of the last SetFadeTimeout. 0 below protocol version 4.
 	FadeTimeoutMs uint32 `protobuf:"varint,100,opt,name=fade_timeout_ms,json=fadeTimeoutMs,proto3" json:"fade_timeout_ms,omitempty"`
 	// Sorted by cell. Empty below protocol version 4.
@@ -2120,7 +2233,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[21]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2245,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[21]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +2258,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{21}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Snapshot) GetClusterId() uint64 {
@@ -2274,6 +2387,13 @@ func (x *Snapshot) GetSpoolDisks() []*identpb.Member {
 	return nil
 }
 
+func (x *Snapshot) GetSecrets() []*Secret {
+	if x != nil {
+		return x.Secrets
+	}
+	return nil
+}
+
 func (x *Snapshot) GetFadeTimeoutMs() uint32 {
 	if x != nil {
 		return x.FadeTimeoutMs
@@ -2299,7 +2419,7 @@ type SetWitnesses_Change struct {
 
 func (x *SetWitnesses_Change) Reset() {
 	*x = SetWitnesses_Change{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[22]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2431,7 @@ func (x *SetWitnesses_Change) String() string {
 func (*SetWitnesses_Change) ProtoMessage() {}
 
 func (x *SetWitnesses_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[22]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2444,7 @@ func (x *SetWitnesses_Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetWitnesses_Change.ProtoReflect.Descriptor instead.
 func (*SetWitnesses_Change) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{14, 0}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *SetWitnesses_Change) GetTask() uint64 {
@@ -2357,7 +2477,7 @@ type TaskList_WitnessSet struct {
 
 func (x *TaskList_WitnessSet) Reset() {
 	*x = TaskList_WitnessSet{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[24]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2489,7 @@ func (x *TaskList_WitnessSet) String() string {
 func (*TaskList_WitnessSet) ProtoMessage() {}
 
 func (x *TaskList_WitnessSet) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[24]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2502,7 @@ func (x *TaskList_WitnessSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskList_WitnessSet.ProtoReflect.Descriptor instead.
 func (*TaskList_WitnessSet) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{19, 0}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *TaskList_WitnessSet) GetMemberIndexes() []uint32 {
@@ -2415,7 +2535,7 @@ type TaskList_Task struct {
 
 func (x *TaskList_Task) Reset() {
 	*x = TaskList_Task{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[25]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2427,7 +2547,7 @@ func (x *TaskList_Task) String() string {
 func (*TaskList_Task) ProtoMessage() {}
 
 func (x *TaskList_Task) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[25]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2440,7 +2560,7 @@ func (x *TaskList_Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskList_Task.ProtoReflect.Descriptor instead.
 func (*TaskList_Task) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{19, 1}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{20, 1}
 }
 
 func (x *TaskList_Task) GetId() uint64 {
@@ -2561,7 +2681,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2!.furrow.controlstate.v1.OperationR\n" +
 	"operations\x12#\n" +
-	"\rrequest_epoch\x18\x04 \x01(\x04R\frequestEpoch\"\x85\x10\n" +
+	"\rrequest_epoch\x18\x04 \x01(\x04R\frequestEpoch\"\xef\x10\n" +
 	"\tOperation\x122\n" +
 	"\x04join\x18\x01 \x01(\v2\x1c.furrow.controlstate.v1.NodeH\x00R\x04join\x12@\n" +
 	"\tmark_down\x18\x02 \x01(\v2!.furrow.controlstate.v1.AdmissionH\x00R\bmarkDown\x12/\n" +
@@ -2594,14 +2714,25 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\fcancel_drain\x18\x1f \x01(\v2\x17.furrow.ident.v1.MemberH\x00R\vcancelDrain\x12L\n" +
 	"\x0eset_spool_disk\x18  \x01(\v2$.furrow.controlstate.v1.SetSpoolDiskH\x00R\fsetSpoolDisk\x12e\n" +
 	"\x18record_consumer_deletion\x18\xb4\x01 \x01(\v2(.furrow.controlstate.v1.ConsumerDeletionH\x00R\x16recordConsumerDeletion\x12/\n" +
-	"\x13set_fade_timeout_ms\x18d \x01(\rH\x00R\x10setFadeTimeoutMs\x12C\n" +
+	"\x13set_fade_timeout_ms\x18d \x01(\rH\x00R\x10setFadeTimeoutMs\x12@\n" +
+	"\n" +
+	"set_secret\x18\xf0\x01 \x01(\v2\x1e.furrow.controlstate.v1.SecretH\x00R\tsetSecret\x12&\n" +
+	"\rdelete_secret\x18\xf1\x01 \x01(\tH\x00R\fdeleteSecret\x12C\n" +
 	"\n" +
 	"set_survey\x18n \x01(\v2\".furrow.controlstate.v1.CellSurveyH\x00R\tsetSurvey\x12<\n" +
 	"\bset_cell\x18o \x01(\v2\x1f.furrow.controlstate.v1.SetCellH\x00R\asetCell\x12<\n" +
 	"\bset_home\x18p \x01(\v2\x1f.furrow.controlstate.v1.SetHomeH\x00R\asetHome\x12!\n" +
 	"\fresult_count\x18? \x01(\x04R\vresultCount\x12*\n" +
 	"\x11dead_letter_count\x18@ \x01(\x04R\x0fdeadLetterCountB\x06\n" +
-	"\x04kind\"`\n" +
+	"\x04kind\"\x96\x01\n" +
+	"\x06Secret\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x15\n" +
+	"\x06key_id\x18\x02 \x01(\x06R\x05keyId\x12\x1e\n" +
+	"\n" +
+	"ciphertext\x18\x03 \x01(\fR\n" +
+	"ciphertext\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12'\n" +
+	"\x10set_unix_time_ms\x18\x05 \x01(\x03R\rsetUnixTimeMs\"`\n" +
 	"\fSetSpoolDisk\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.furrow.ident.v1.MemberR\x06member\x12\x1f\n" +
 	"\vis_recorded\x18\x02 \x01(\bR\n" +
@@ -2758,7 +2889,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\x10ExecutedRequests\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1a\n" +
 	"\bverdicts\x18\x02 \x03(\fR\bverdicts\x12!\n" +
-	"\fconfig_epoch\x18\x03 \x01(\x04R\vconfigEpoch\"\x87\b\n" +
+	"\fconfig_epoch\x18\x03 \x01(\x04R\vconfigEpoch\"\xc2\b\n" +
 	"\bSnapshot\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -2780,7 +2911,8 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\x0fdrained_members\x18\x10 \x03(\v2\x17.furrow.ident.v1.MemberR\x0edrainedMembers\x128\n" +
 	"\x18evicted_submission_epoch\x18\x14 \x01(\x04R\x16evictedSubmissionEpoch\x128\n" +
 	"\vspool_disks\x18\x1e \x03(\v2\x17.furrow.ident.v1.MemberR\n" +
-	"spoolDisks\x12&\n" +
+	"spoolDisks\x129\n" +
+	"\asecrets\x18\xf0\x01 \x03(\v2\x1e.furrow.controlstate.v1.SecretR\asecrets\x12&\n" +
 	"\x0ffade_timeout_ms\x18d \x01(\rR\rfadeTimeoutMs\x12<\n" +
 	"\asurveys\x18n \x03(\v2\".furrow.controlstate.v1.CellSurveyR\asurveysBNZLfurrow.example/furrow/internal/node/controlplane/controlstate/controlstatepbb\x06proto3"
 
@@ -2796,108 +2928,111 @@ func file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP() []byte {
 	return file_furrow_controlstate_v1_controlstate_proto_rawDescData
 }
 
-var file_furrow_controlstate_v1_controlstate_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_furrow_controlstate_v1_controlstate_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_furrow_controlstate_v1_controlstate_proto_goTypes = []any{
 	(*Batch)(nil),               // 0: furrow.controlstate.v1.Batch
 	(*Request)(nil),             // 1: furrow.controlstate.v1.Request
 	(*Operation)(nil),           // 2: furrow.controlstate.v1.Operation
-	(*SetSpoolDisk)(nil),        // 3: furrow.controlstate.v1.SetSpoolDisk
-	(*ReportConsumers)(nil),     // 4: furrow.controlstate.v1.ReportConsumers
-	(*SetOrphanedConsumer)(nil), // 5: furrow.controlstate.v1.SetOrphanedConsumer
-	(*StateImport)(nil),         // 6: furrow.controlstate.v1.StateImport
-	(*Admission)(nil),           // 7: furrow.controlstate.v1.Admission
-	(*Assignment)(nil),          // 8: furrow.controlstate.v1.Assignment
-	(*Recovery)(nil),            // 9: furrow.controlstate.v1.Recovery
-	(*SetRecovery)(nil),         // 10: furrow.controlstate.v1.SetRecovery
-	(*SetDegraded)(nil),         // 11: furrow.controlstate.v1.SetDegraded
-	(*SetLoad)(nil),             // 12: furrow.controlstate.v1.SetLoad
-	(*SetMinRevision)(nil),      // 13: furrow.controlstate.v1.SetMinRevision
-	(*SetWitnesses)(nil),        // 14: furrow.controlstate.v1.SetWitnesses
-	(*Node)(nil),                // 15: furrow.controlstate.v1.Node
-	(*Pipeline)(nil),            // 16: furrow.controlstate.v1.Pipeline
-	(*ConsumerDeletion)(nil),    // 17: furrow.controlstate.v1.ConsumerDeletion
-	(*StageCode)(nil),           // 18: furrow.controlstate.v1.StageCode
-	(*TaskList)(nil),            // 19: furrow.controlstate.v1.TaskList
-	(*ExecutedRequests)(nil),    // 20: furrow.controlstate.v1.ExecutedRequests
-	(*Snapshot)(nil),            // 21: furrow.controlstate.v1.Snapshot
-	(*SetWitnesses_Change)(nil), // 22: furrow.controlstate.v1.SetWitnesses.Change
-	nil,                         // 23: furrow.controlstate.v1.Node.LabelsEntry
-	(*TaskList_WitnessSet)(nil), // 24: furrow.controlstate.v1.TaskList.WitnessSet
-	(*TaskList_Task)(nil),       // 25: furrow.controlstate.v1.TaskList.Task
-	(*identpb.Member)(nil),      // 26: furrow.ident.v1.Member
-	(*CellSurvey)(nil),          // 27: furrow.controlstate.v1.CellSurvey
-	(*SetCell)(nil),             // 28: furrow.controlstate.v1.SetCell
-	(*SetHome)(nil),             // 29: furrow.controlstate.v1.SetHome
-	(*InheritedConsumer)(nil),   // 30: furrow.controlstate.v1.InheritedConsumer
-	(*v1.PipelineSpec)(nil),     // 31: furrow.v1.PipelineSpec
-	(*Layout)(nil),              // 32: furrow.controlstate.v1.Layout
-	(*Consumers)(nil),           // 33: furrow.controlstate.v1.Consumers
-	(*v1.StageSpec)(nil),        // 34: furrow.v1.StageSpec
+	(*Secret)(nil),              // 3: furrow.controlstate.v1.Secret
+	(*SetSpoolDisk)(nil),        // 4: furrow.controlstate.v1.SetSpoolDisk
+	(*ReportConsumers)(nil),     // 5: furrow.controlstate.v1.ReportConsumers
+	(*SetOrphanedConsumer)(nil), // 6: furrow.controlstate.v1.SetOrphanedConsumer
+	(*StateImport)(nil),         // 7: furrow.controlstate.v1.StateImport
+	(*Admission)(nil),           // 8: furrow.controlstate.v1.Admission
+	(*Assignment)(nil),          // 9: furrow.controlstate.v1.Assignment
+	(*Recovery)(nil),            // 10: furrow.controlstate.v1.Recovery
+	(*SetRecovery)(nil),         // 11: furrow.controlstate.v1.SetRecovery
+	(*SetDegraded)(nil),         // 12: furrow.controlstate.v1.SetDegraded
+	(*SetLoad)(nil),             // 13: furrow.controlstate.v1.SetLoad
+	(*SetMinRevision)(nil),      // 14: furrow.controlstate.v1.SetMinRevision
+	(*SetWitnesses)(nil),        // 15: furrow.controlstate.v1.SetWitnesses
+	(*Node)(nil),                // 16: furrow.controlstate.v1.Node
+	(*Pipeline)(nil),            // 17: furrow.controlstate.v1.Pipeline
+	(*ConsumerDeletion)(nil),    // 18: furrow.controlstate.v1.ConsumerDeletion
+	(*StageCode)(nil),           // 19: furrow.controlstate.v1.StageCode
+	(*TaskList)(nil),            // 20: furrow.controlstate.v1.TaskList
+	(*ExecutedRequests)(nil),    // 21: furrow.controlstate.v1.ExecutedRequests
+	(*Snapshot)(nil),            // 22: furrow.controlstate.v1.Snapshot
+	(*SetWitnesses_Change)(nil), // 23: furrow.controlstate.v1.SetWitnesses.Change
+	nil,                         // 24: furrow.controlstate.v1.Node.LabelsEntry
+	(*TaskList_WitnessSet)(nil), // 25: furrow.controlstate.v1.TaskList.WitnessSet
+	(*TaskList_Task)(nil),       // 26: furrow.controlstate.v1.TaskList.Task
+	(*identpb.Member)(nil),      // 27: furrow.ident.v1.Member
+	(*CellSurvey)(nil),          // 28: furrow.controlstate.v1.CellSurvey
+	(*SetCell)(nil),             // 29: furrow.controlstate.v1.SetCell
+	(*SetHome)(nil),             // 30: furrow.controlstate.v1.SetHome
+	(*InheritedConsumer)(nil),   // 31: furrow.controlstate.v1.InheritedConsumer
+	(*v1.PipelineSpec)(nil),     // 32: furrow.v1.PipelineSpec
+	(*Layout)(nil),              // 33: furrow.controlstate.v1.Layout
+	(*Consumers)(nil),           // 34: furrow.controlstate.v1.Consumers
+	(*v1.StageSpec)(nil),        // 35: furrow.v1.StageSpec
 }
 var file_furrow_controlstate_v1_controlstate_proto_depIdxs = []int32{
 	1,  // 0: furrow.controlstate.v1.Batch.requests:type_name -> furrow.controlstate.v1.Request
 	2,  // 1: furrow.controlstate.v1.Request.operations:type_name -> furrow.controlstate.v1.Operation
-	15, // 2: furrow.controlstate.v1.Operation.join:type_name -> furrow.controlstate.v1.Node
-	7,  // 3: furrow.controlstate.v1.Operation.mark_down:type_name -> furrow.controlstate.v1.Admission
-	26, // 4: furrow.controlstate.v1.Operation.drain:type_name -> furrow.ident.v1.Member
-	7,  // 5: furrow.controlstate.v1.Operation.remove:type_name -> furrow.controlstate.v1.Admission
-	16, // 6: furrow.controlstate.v1.Operation.create_pipeline:type_name -> furrow.controlstate.v1.Pipeline
-	16, // 7: furrow.controlstate.v1.Operation.update_pipeline:type_name -> furrow.controlstate.v1.Pipeline
-	16, // 8: furrow.controlstate.v1.Operation.set_paused:type_name -> furrow.controlstate.v1.Pipeline
-	8,  // 9: furrow.controlstate.v1.Operation.assign:type_name -> furrow.controlstate.v1.Assignment
-	12, // 10: furrow.controlstate.v1.Operation.set_load:type_name -> furrow.controlstate.v1.SetLoad
-	8,  // 11: furrow.controlstate.v1.Operation.set_standby:type_name -> furrow.controlstate.v1.Assignment
-	14, // 12: furrow.controlstate.v1.Operation.set_witnesses:type_name -> furrow.controlstate.v1.SetWitnesses
-	4,  // 13: furrow.controlstate.v1.Operation.report_consumers:type_name -> furrow.controlstate.v1.ReportConsumers
-	6,  // 14: furrow.controlstate.v1.Operation.set_import:type_name -> furrow.controlstate.v1.StateImport
-	5,  // 15: furrow.controlstate.v1.Operation.set_orphaned_consumer:type_name -> furrow.controlstate.v1.SetOrphanedConsumer
-	13, // 16: furrow.controlstate.v1.Operation.set_min_revision:type_name -> furrow.controlstate.v1.SetMinRevision
-	11, // 17: furrow.controlstate.v1.Operation.set_degraded:type_name -> furrow.controlstate.v1.SetDegraded
-	10, // 18: furrow.controlstate.v1.Operation.set_recovery:type_name -> furrow.controlstate.v1.SetRecovery
-	26, // 19: furrow.controlstate.v1.Operation.cancel_drain:type_name -> furrow.ident.v1.Member
-	3,  // 20: furrow.controlstate.v1.Operation.set_spool_disk:type_name -> furrow.controlstate.v1.SetSpoolDisk
-	17, // 21: furrow.controlstate.v1.Operation.record_consumer_deletion:type_name -> furrow.controlstate.v1.ConsumerDeletion
-	27, // 22: furrow.controlstate.v1.Operation.set_survey:type_name -> furrow.controlstate.v1.CellSurvey
-	28, // 23: furrow.controlstate.v1.Operation.set_cell:type_name -> furrow.controlstate.v1.SetCell
-	29, // 24: furrow.controlstate.v1.Operation.set_home:type_name -> furrow.controlstate.v1.SetHome
-	26, // 25: furrow.controlstate.v1.SetSpoolDisk.member:type_name -> furrow.ident.v1.Member
-	30, // 26: furrow.controlstate.v1.ReportConsumers.consumers:type_name -> furrow.controlstate.v1.InheritedConsumer
-	30, // 27: furrow.controlstate.v1.SetOrphanedConsumer.consumer:type_name -> furrow.controlstate.v1.InheritedConsumer
-	26, // 28: furrow.controlstate.v1.Admission.member:type_name -> furrow.ident.v1.Member
-	26, // 29: furrow.controlstate.v1.Assignment.owner:type_name -> furrow.ident.v1.Member
-	26, // 30: furrow.controlstate.v1.Recovery.complete_replicas:type_name -> furrow.ident.v1.Member
-	26, // 31: furrow.controlstate.v1.Recovery.former_replicas:type_name -> furrow.ident.v1.Member
-	9,  // 32: furrow.controlstate.v1.SetRecovery.recovery:type_name -> furrow.controlstate.v1.Recovery
-	26, // 33: furrow.controlstate.v1.SetDegraded.member:type_name -> furrow.ident.v1.Member
-	22, // 34: furrow.controlstate.v1.SetWitnesses.tasks:type_name -> furrow.controlstate.v1.SetWitnesses.Change
-	26, // 35: furrow.controlstate.v1.SetWitnesses.members:type_name -> furrow.ident.v1.Member
-	26, // 36: furrow.controlstate.v1.Node.member:type_name -> furrow.ident.v1.Member
-	23, // 37: furrow.controlstate.v1.Node.labels:type_name -> furrow.controlstate.v1.Node.LabelsEntry
-	31, // 38: furrow.controlstate.v1.Pipeline.spec:type_name -> furrow.v1.PipelineSpec
-	18, // 39: furrow.controlstate.v1.Pipeline.retired_code:type_name -> furrow.controlstate.v1.StageCode
-	32, // 40: furrow.controlstate.v1.Pipeline.layout:type_name -> furrow.controlstate.v1.Layout
-	33, // 41: furrow.controlstate.v1.Pipeline.consumers:type_name -> furrow.controlstate.v1.Consumers
-	6,  // 42: furrow.controlstate.v1.Pipeline.imports:type_name -> furrow.controlstate.v1.StateImport
-	17, // 43: furrow.controlstate.v1.Pipeline.consumer_deletions:type_name -> furrow.controlstate.v1.ConsumerDeletion
-	34, // 44: furrow.controlstate.v1.StageCode.stage:type_name -> furrow.v1.StageSpec
-	26, // 45: furrow.controlstate.v1.TaskList.members:type_name -> furrow.ident.v1.Member
-	24, // 46: furrow.controlstate.v1.TaskList.witness_sets:type_name -> furrow.controlstate.v1.TaskList.WitnessSet
-	25, // 47: furrow.controlstate.v1.TaskList.tasks:type_name -> furrow.controlstate.v1.TaskList.Task
-	26, // 48: furrow.controlstate.v1.Snapshot.voters:type_name -> furrow.ident.v1.Member
-	15, // 49: furrow.controlstate.v1.Snapshot.nodes:type_name -> furrow.controlstate.v1.Node
-	16, // 50: furrow.controlstate.v1.Snapshot.pipelines:type_name -> furrow.controlstate.v1.Pipeline
-	19, // 51: furrow.controlstate.v1.Snapshot.tasks:type_name -> furrow.controlstate.v1.TaskList
-	20, // 52: furrow.controlstate.v1.Snapshot.proposals:type_name -> furrow.controlstate.v1.ExecutedRequests
-	20, // 53: furrow.controlstate.v1.Snapshot.submissions:type_name -> furrow.controlstate.v1.ExecutedRequests
-	26, // 54: furrow.controlstate.v1.Snapshot.drained_members:type_name -> furrow.ident.v1.Member
-	26, // 55: furrow.controlstate.v1.Snapshot.spool_disks:type_name -> furrow.ident.v1.Member
-	27, // 56: furrow.controlstate.v1.Snapshot.surveys:type_name -> furrow.controlstate.v1.CellSurvey
-	9,  // 57: furrow.controlstate.v1.TaskList.Task.recovery:type_name -> furrow.controlstate.v1.Recovery
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	16, // 2: furrow.controlstate.v1.Operation.join:type_name -> furrow.controlstate.v1.Node
+	8,  // 3: furrow.controlstate.v1.Operation.mark_down:type_name -> furrow.controlstate.v1.Admission
+	27, // 4: furrow.controlstate.v1.Operation.drain:type_name -> furrow.ident.v1.Member
+	8,  // 5: furrow.controlstate.v1.Operation.remove:type_name -> furrow.controlstate.v1.Admission
+	17, // 6: furrow.controlstate.v1.Operation.create_pipeline:type_name -> furrow.controlstate.v1.Pipeline
+	17, // 7: furrow.controlstate.v1.Operation.update_pipeline:type_name -> furrow.controlstate.v1.Pipeline
+	17, // 8: furrow.controlstate.v1.Operation.set_paused:type_name -> furrow.controlstate.v1.Pipeline
+	9,  // 9: furrow.controlstate.v1.Operation.assign:type_name -> furrow.controlstate.v1.Assignment
+	13, // 10: furrow.controlstate.v1.Operation.set_load:type_name -> furrow.controlstate.v1.SetLoad
+	9,  // 11: furrow.controlstate.v1.Operation.set_standby:type_name -> furrow.controlstate.v1.Assignment
+	15, // 12: furrow.controlstate.v1.Operation.set_witnesses:type_name -> furrow.controlstate.v1.SetWitnesses
+	5,  // 13: furrow.controlstate.v1.Operation.report_consumers:type_name -> furrow.controlstate.v1.ReportConsumers
+	7,  // 14: furrow.controlstate.v1.Operation.set_import:type_name -> furrow.controlstate.v1.StateImport
+	6,  // 15: furrow.controlstate.v1.Operation.set_orphaned_consumer:type_name -> furrow.controlstate.v1.SetOrphanedConsumer
+	14, // 16: furrow.controlstate.v1.Operation.set_min_revision:type_name -> furrow.controlstate.v1.SetMinRevision
+	12, // 17: furrow.controlstate.v1.Operation.set_degraded:type_name -> furrow.controlstate.v1.SetDegraded
+	11, // 18: furrow.controlstate.v1.Operation.set_recovery:type_name -> furrow.controlstate.v1.SetRecovery
+	27, // 19: furrow.controlstate.v1.Operation.cancel_drain:type_name -> furrow.ident.v1.Member
+	4,  // 20: furrow.controlstate.v1.Operation.set_spool_disk:type_name -> furrow.controlstate.v1.SetSpoolDisk
+	18, // 21: furrow.controlstate.v1.Operation.record_consumer_deletion:type_name -> furrow.controlstate.v1.ConsumerDeletion
+	3,  // 22: furrow.controlstate.v1.Operation.set_secret:type_name -> furrow.controlstate.v1.Secret
+	28, // 23: furrow.controlstate.v1.Operation.set_survey:type_name -> furrow.controlstate.v1.CellSurvey
+	29, // 24: furrow.controlstate.v1.Operation.set_cell:type_name -> furrow.controlstate.v1.SetCell
+	30, // 25: furrow.controlstate.v1.Operation.set_home:type_name -> furrow.controlstate.v1.SetHome
+	27, // 26: furrow.controlstate.v1.SetSpoolDisk.member:type_name -> furrow.ident.v1.Member
+	31, // 27: furrow.controlstate.v1.ReportConsumers.consumers:type_name -> furrow.controlstate.v1.InheritedConsumer
+	31, // 28: furrow.controlstate.v1.SetOrphanedConsumer.consumer:type_name -> furrow.controlstate.v1.InheritedConsumer
+	27, // 29: furrow.controlstate.v1.Admission.member:type_name -> furrow.ident.v1.Member
+	27, // 30: furrow.controlstate.v1.Assignment.owner:type_name -> furrow.ident.v1.Member
+	27, // 31: furrow.controlstate.v1.Recovery.complete_replicas:type_name -> furrow.ident.v1.Member
+	27, // 32: furrow.controlstate.v1.Recovery.former_replicas:type_name -> furrow.ident.v1.Member
+	10, // 33: furrow.controlstate.v1.SetRecovery.recovery:type_name -> furrow.controlstate.v1.Recovery
+	27, // 34: furrow.controlstate.v1.SetDegraded.member:type_name -> furrow.ident.v1.Member
+	23, // 35: furrow.controlstate.v1.SetWitnesses.tasks:type_name -> furrow.controlstate.v1.SetWitnesses.Change
+	27, // 36: furrow.controlstate.v1.SetWitnesses.members:type_name -> furrow.ident.v1.Member
+	27, // 37: furrow.controlstate.v1.Node.member:type_name -> furrow.ident.v1.Member
+	24, // 38: furrow.controlstate.v1.Node.labels:type_name -> furrow.controlstate.v1.Node.LabelsEntry
+	32, // 39: furrow.controlstate.v1.Pipeline.spec:type_name -> furrow.v1.PipelineSpec
+	19, // 40: furrow.controlstate.v1.Pipeline.retired_code:type_name -> furrow.controlstate.v1.StageCode
+	33, // 41: furrow.controlstate.v1.Pipeline.layout:type_name -> furrow.controlstate.v1.Layout
+	34, // 42: furrow.controlstate.v1.Pipeline.consumers:type_name -> furrow.controlstate.v1.Consumers
+	7,  // 43: furrow.controlstate.v1.Pipeline.imports:type_name -> furrow.controlstate.v1.StateImport
+	18, // 44: furrow.controlstate.v1.Pipeline.consumer_deletions:type_name -> furrow.controlstate.v1.ConsumerDeletion
+	35, // 45: furrow.controlstate.v1.StageCode.stage:type_name -> furrow.v1.StageSpec
+	27, // 46: furrow.controlstate.v1.TaskList.members:type_name -> furrow.ident.v1.Member
+	25, // 47: furrow.controlstate.v1.TaskList.witness_sets:type_name -> furrow.controlstate.v1.TaskList.WitnessSet
+	26, // 48: furrow.controlstate.v1.TaskList.tasks:type_name -> furrow.controlstate.v1.TaskList.Task
+	27, // 49: furrow.controlstate.v1.Snapshot.voters:type_name -> furrow.ident.v1.Member
+	16, // 50: furrow.controlstate.v1.Snapshot.nodes:type_name -> furrow.controlstate.v1.Node
+	17, // 51: furrow.controlstate.v1.Snapshot.pipelines:type_name -> furrow.controlstate.v1.Pipeline
+	20, // 52: furrow.controlstate.v1.Snapshot.tasks:type_name -> furrow.controlstate.v1.TaskList
+	21, // 53: furrow.controlstate.v1.Snapshot.proposals:type_name -> furrow.controlstate.v1.ExecutedRequests
+	21, // 54: furrow.controlstate.v1.Snapshot.submissions:type_name -> furrow.controlstate.v1.ExecutedRequests
+	27, // 55: furrow.controlstate.v1.Snapshot.drained_members:type_name -> furrow.ident.v1.Member
+	27, // 56: furrow.controlstate.v1.Snapshot.spool_disks:type_name -> furrow.ident.v1.Member
+	3,  // 57: furrow.controlstate.v1.Snapshot.secrets:type_name -> furrow.controlstate.v1.Secret
+	28, // 58: furrow.controlstate.v1.Snapshot.surveys:type_name -> furrow.controlstate.v1.CellSurvey
+	10, // 59: furrow.controlstate.v1.TaskList.Task.recovery:type_name -> furrow.controlstate.v1.Recovery
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_furrow_controlstate_v1_controlstate_proto_init() }
@@ -2936,6 +3071,8 @@ func file_furrow_controlstate_v1_controlstate_proto_init() {
 		(*Operation_SetSpoolDisk)(nil),
 		(*Operation_RecordConsumerDeletion)(nil),
 		(*Operation_SetFadeTimeoutMs)(nil),
+		(*Operation_SetSecret)(nil),
+		(*Operation_DeleteSecret)(nil),
 		(*Operation_SetSurvey)(nil),
 		(*Operation_SetCell)(nil),
 		(*Operation_SetHome)(nil),
@@ -2946,7 +3083,7 @@ func file_furrow_controlstate_v1_controlstate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_controlstate_v1_controlstate_proto_rawDesc), len(file_furrow_controlstate_v1_controlstate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,31 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/spec"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+// checkKeySupport refuses the keys of protocol version 4 below it, because a node of such a release would ignore them.
+func (c *Client) checkKeySupport(ctx context.Context, definition *furrowv1.PipelineSpec) error {
+	for _, stage := range definition.GetStages() {
+		if key := spec.FindProtocol4Key(stage); key != "" {
+			return c.requireProtocol4(ctx, fmt.Sprintf("stage %q: %s", stage.GetName(), key))
+		}
+	}
+	return nil
+}
+
+func (c *Client) requireProtocol4(ctx context.Context, subject string) error {
+	if c.hasProtocol4.Load() {
+		return nil
+	}
+	status, err := c.GetQuorumStatus(ctx)
+	if err == nil && status.GetIsMember() && status.GetProtocolVersion() < 4 {
+		return errcode.New(errcode.Conflict, "%s needs protocol version 4, but the cluster has %d; upgrade all nodes", subject, max(1, status.GetProtocolVersion()))
+	}
+	return err
+}
