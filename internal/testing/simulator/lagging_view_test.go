@@ -85,7 +85,7 @@ func TestOwnerWithALaggingViewKeepsTheIDsOfItsReports(t *testing.T) {
 		if forward := envelope.GetForward(); forward != nil && packet.From.Name == learner {
 			kindsByRequestID[forward.GetRequest().GetId()] = fmt.Sprintf("%T", forward.GetRequest().GetOperations()[0].GetKind())
 		}
-		return packet.To != learner || envelope.GetEntries() == nil
+		return packet.To != learner || envelope.GetEntries() == nil && envelope.GetCompressedEntries() == nil
 	}
 	c.publish(2000, 4000)
 	kinds := slices.Sorted(maps.Values(kindsByRequestID))

@@ -276,7 +276,15 @@ func (c *testCluster) partitionNodes(names ...string) {
 func (c *testCluster) interceptControl(isDelivered func(sim.Packet, *controlpb.Envelope) bool) {
 	c.Intercept = func(packet sim.Packet) bool {
 		envelope := &controlpb.Envelope{}
-		return packet.Service != platform.ServiceControl || envelope.UnmarshalVT(packet.Payload) != nil || isDelivered(packet, envelope)
+		if packet.Service != platform.ServiceControl || envelope.UnmarshalVT(packet.Payload) != nil {
+			return true
+		}
+		if compressed := envelope.GetCompressedEntries(); compressed != nil {
+			entries, err := decompressEntries(compressed)
+			require.NoError(c, err)
+			envelope.Body = &controlpb.Envelope_Entries{Entries: entries}
+		}
+		return isDelivered(packet, envelope)
 	}
 }
 

@@ -1,8 +1,10 @@
 package control
 
 import (
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -199,4 +201,44 @@ func TestFetchIsAnsweredOnceAt500Kilobits(t *testing.T) {
 	c.Heal()
 	c.waitForConvergence()
 	require.Less(t, sentBytes, byteCount*3/2)
+}
+
+func TestFirstAssignmentIsPushedWithThatOfItsConsumer(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 5, 3)
+	c.mustPropose("n4", newCreation(1))
+	c.interceptControl(func(_ sim.Packet, envelope *controlpb.Envelope) bool { return envelope.GetEntries() == nil })
+	owner, consumer := c.services["n4"], ident.NewTaskID(1, 1, 0)
+	c.mustPropose("n0", controlstate.Assign{Task: ident.NewTaskID(1, 0, 0), Owner: owner.env.Self}, controlstate.Assign{Task: consumer, Owner: c.services["n3"].env.Self})
+	c.waitUntil(time.Second, "the push", func() bool { return len(owner.state.TasksOwnedBy("n4")) == 1 })
+	require.Len(t, owner.state.TasksOwnedBy("n3"), 1)
+}
+
+func TestBurstOfSubmissionsIsBroadcastInFewCompressedMessages(t *testing.T) {
+	t.Parallel()
+	const submissionCount = 200
+	c := startCluster(t, 1, 4, 3)
+	var joins []controlstate.Operation
+	for _, name := range nameNodes(4, 2000) {
+		joins = append(joins, controlstate.Join{Node: controlstate.Node{Member: ident.Member{Name: name}, Status: controlstate.NodeUp}})
+	}
+	c.mustPropose("n0", joins...)
+	c.RunFor(5 * time.Second)
+	require.True(t, c.services["n0"].state.HasProtocol4())
+	messageCount, sentBytes, entryBytes := 0, 0, 0
+	c.interceptControl(func(packet sim.Packet, envelope *controlpb.Envelope) bool {
+		if entries := envelope.GetEntries(); entries != nil && packet.To == "n3" {
+			messageCount, sentBytes, entryBytes = messageCount+1, sentBytes+len(packet.Payload), entryBytes+entries.SizeVT()
+		}
+		return true
+	})
+	for index := range submissionCount {
+		creation := newCreation(ident.PipelineID(index + 1))
+		creation.Spec.Stages[0].Config = map[string]string{"url": strings.Repeat("mqtt://base/", 20)}
+		c.services[fmt.Sprint("n", index%3)].Propose(0, []controlstate.Operation{creation}, requestTimeout, nil)
+		c.RunFor(5 * time.Millisecond)
+	}
+	c.waitUntil(time.Second, "dissemination", func() bool { return len(c.services["n3"].state.Pipelines()) == submissionCount })
+	require.Less(t, messageCount, submissionCount/8)
+	require.Less(t, sentBytes, entryBytes/2)
 }

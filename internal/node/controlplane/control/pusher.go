@@ -38,6 +38,9 @@ func (p *pusher) pushAssignments(operations []controlstate.Operation) {
 		}
 		if task, found := p.state.Task(assign.Task); found && task.Owner == assign.Owner {
 			tasksByOwner[task.Owner.Name] = append(tasksByOwner[task.Owner.Name], task)
+			if assign.Epoch == 0 {
+				tasksByOwner[task.Owner.Name] = append(tasksByOwner[task.Owner.Name], p.listConsumers(task)...)
+			}
 		}
 	}
 	for _, owner := range slices.Sorted(maps.Keys(tasksByOwner)) {
@@ -47,6 +50,18 @@ func (p *pusher) pushAssignments(operations []controlstate.Operation) {
 		p.sendPush(owner, push)
 		p.scheduleResend(owner, push, platform.ComputeTimeout(p.env.Network, owner, 2, minPushInterval))
 	}
+}
+
+// listConsumers returns the records that the first owner of task needs to choose its followers. Without them it would take a
+// substitute for its consumer's owner, and replace that when the tree delivers the same command.
+func (p *pusher) listConsumers(task *controlstate.Task) (records []*controlstate.Task) {
+	consumers := p.state.DownstreamTasks(task.ID)
+	if len(consumers) > 0 {
+		if record, found := p.state.Task(consumers[task.ID.Partition()%len(consumers)]); found {
+			records = append(records, record)
+		}
+	}
+	return records
 }
 
 func (p *pusher) sendPush(owner string, push *controlpb.Push) {

@@ -10,7 +10,7 @@ import (
 
 const (
 	// maxTemporaryChildCount bounds the children that the levels of the tree do not assign to a node.
-	maxTemporaryChildCount = maxChildCount
+	maxTemporaryChildCount = 12
 	// reservationTicks is how long a node that has searched counts as a child. Many searches arrive before the first subscription.
 	reservationTicks = pollTicks + 1
 	// referralTimeoutTicks without a reply from any referral, a node uses the referring one. It may reach no other.

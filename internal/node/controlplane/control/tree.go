@@ -11,12 +11,13 @@ import (
 )
 
 const (
-	// fanout is the mean number of children of an inner node. With 15 voters, two levels hold 1,080 learners.
-	fanout = 8
+	// fanout is the mean number of children of an inner node. Each gets every entry, so it bounds the rate of commands
+	// that the links carry. With 15 voters, three levels hold 2,325 learners.
+	fanout = 5
 	// maxChildCount keeps a long-lived node from collecting the children of all those that leave.
-	maxChildCount = 2 * fanout
+	maxChildCount = 8
 	// maxDepth exceeds the depth of a tree that 10,000 nodes have formed by referrals.
-	maxDepth = 8
+	maxDepth = 10
 )
 
 // computeLevel returns the depth of member in the dissemination tree. Voters have level 0, and each further
@@ -26,7 +27,7 @@ func computeLevel(state *controlstate.State, member ident.Member) int {
 	if slices.Contains(state.Voters(), member) {
 		return 0
 	}
-	rank, _ := bits.Mul64(xxhash.Sum64String(member.Name), uint64(len(state.Nodes())))
+	rank, _ := bits.Mul64(xxhash.Sum64String(member.Name), uint64(state.CountNodes()))
 	level := 1
 	for width := uint64(max(1, len(state.Voters())) * fanout); rank >= width; width *= fanout {
 		rank -= width

@@ -44,6 +44,7 @@ type Envelope struct {
 	//	*Envelope_Probe
 	//	*Envelope_ProbeReply
 	//	*Envelope_ForwardReply
+	//	*Envelope_CompressedEntries
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -208,6 +209,15 @@ func (x *Envelope) GetForwardReply() *ForwardReply {
 	return nil
 }
 
+func (x *Envelope) GetCompressedEntries() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_CompressedEntries); ok {
+			return x.CompressedEntries
+		}
+	}
+	return nil
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -260,6 +270,11 @@ type Envelope_ForwardReply struct {
 	ForwardReply *ForwardReply `protobuf:"bytes,13,opt,name=forward_reply,json=forwardReply,proto3,oneof"`
 }
 
+type Envelope_CompressedEntries struct {
+	// An Entries in the Snappy block format. It needs protocol version 4.
+	CompressedEntries []byte `protobuf:"bytes,14,opt,name=compressed_entries,json=compressedEntries,proto3,oneof"`
+}
+
 func (*Envelope_Poll) isEnvelope_Body() {}
 
 func (*Envelope_PollReply) isEnvelope_Body() {}
@@ -283,6 +298,8 @@ func (*Envelope_Probe) isEnvelope_Body() {}
 func (*Envelope_ProbeReply) isEnvelope_Body() {}
 
 func (*Envelope_ForwardReply) isEnvelope_Body() {}
+
+func (*Envelope_CompressedEntries) isEnvelope_Body() {}
 
 // Origin describes the view of a message's sender. It precedes the messages of all services, as their field 2047.
 type Origin struct {
@@ -1389,7 +1406,7 @@ var File_furrow_control_v1_control_proto protoreflect.FileDescriptor
 
 const file_furrow_control_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffurrow/control/v1/control.proto\x12\x11furrow.control.v1\x1a)furrow/controlstate/v1/controlstate.proto\x1a\x1bfurrow/ident/v1/ident.proto\"\x90\x06\n" +
+	"\x1ffurrow/control/v1/control.proto\x12\x11furrow.control.v1\x1a)furrow/controlstate/v1/controlstate.proto\x1a\x1bfurrow/ident/v1/ident.proto\"\xc1\x06\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12)\n" +
@@ -1409,7 +1426,8 @@ const file_furrow_control_v1_control_proto_rawDesc = "" +
 	"\x05probe\x18\v \x01(\v2\x18.furrow.control.v1.ProbeH\x00R\x05probe\x12@\n" +
 	"\vprobe_reply\x18\f \x01(\v2\x1d.furrow.control.v1.ProbeReplyH\x00R\n" +
 	"probeReply\x12F\n" +
-	"\rforward_reply\x18\r \x01(\v2\x1f.furrow.control.v1.ForwardReplyH\x00R\fforwardReplyB\x06\n" +
+	"\rforward_reply\x18\r \x01(\v2\x1f.furrow.control.v1.ForwardReplyH\x00R\fforwardReply\x12/\n" +
+	"\x12compressed_entries\x18\x0e \x01(\fH\x00R\x11compressedEntriesB\x06\n" +
 	"\x04body\"\xa1\x01\n" +
 	"\x06Origin\x12!\n" +
 	"\fcluster_hash\x18\x01 \x01(\aR\vclusterHash\x12\x1e\n" +
@@ -1581,6 +1599,7 @@ func file_furrow_control_v1_control_proto_init() {
 		(*Envelope_Probe)(nil),
 		(*Envelope_ProbeReply)(nil),
 		(*Envelope_ForwardReply)(nil),
+		(*Envelope_CompressedEntries)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

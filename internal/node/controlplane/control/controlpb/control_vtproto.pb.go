@@ -305,6 +305,20 @@ func (m *Envelope_ForwardReply) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Envelope_CompressedEntries) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Envelope_CompressedEntries) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.CompressedEntries)
+	copy(dAtA[i:], m.CompressedEntries)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CompressedEntries)))
+	i--
+	dAtA[i] = 0x72
+	return len(dAtA) - i, nil
+}
 func (m *Origin) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1542,6 +1556,16 @@ func (m *Envelope_ForwardReply) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Envelope_CompressedEntries) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.CompressedEntries)
+	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
 func (m *Origin) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2475,6 +2499,39 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				}
 				m.Body = &Envelope_ForwardReply{ForwardReply: v}
 			}
+			iNdEx = postIndex
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompressedEntries", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			v := make([]byte, postIndex-iNdEx)
+			copy(v, dAtA[iNdEx:postIndex])
+			m.Body = &Envelope_CompressedEntries{CompressedEntries: v}
 			iNdEx = postIndex
 		case 20:
 			if wireType != 0 {
