@@ -9,9 +9,9 @@ import (
 
 func TestPathForgetsAnUplinkQueueThatWasOnlyJitter(t *testing.T) {
 	const roundTripTime = 200 * time.Millisecond
-	uplink := NewUplink()
+	uplink := NewUplink(time.Now())
 	uplink.queueDelay = 80 * time.Millisecond
-	path, now := uplink.NewPath(), time.Now()
+	path, now := uplink.NewPath(time.Now()), time.Now()
 	path.RecordHandshake(roundTripTime)
 	for range 100 {
 		now = now.Add(roundTripTime)
@@ -24,7 +24,7 @@ func TestPathForgetsAnUplinkQueueThatWasOnlyJitter(t *testing.T) {
 
 func TestWindowRecoversFromDelayInBothDirectionsBeforeTheLongRebasePeriod(t *testing.T) {
 	const initialRTT, addedOneWayDelay = 58 * time.Millisecond, 55 * time.Millisecond
-	path, now := NewUplink().NewPath(), time.Now()
+	path, now := NewUplink(time.Now()).NewPath(time.Now()), time.Now()
 	runRound := func(roundTripTime time.Duration) {
 		now = now.Add(roundTripTime)
 		path.SetBytesInFlight(path.WindowBytes())

@@ -9,9 +9,9 @@ import (
 
 func TestUsableWindowIsWhatThePathCanSend(t *testing.T) {
 	for _, uplinkBytes := range []int{minWindow, initialWindow / 4, maxWindow} {
-		uplink := NewUplink()
+		uplink := NewUplink(time.Now())
 		uplink.window.size = uplinkBytes
-		path := uplink.NewPath()
+		path := uplink.NewPath(time.Now())
 		for path.CanSend(false) {
 			path.SetBytesInFlight(path.BytesInFlight() + 1)
 		}
@@ -21,8 +21,8 @@ func TestUsableWindowIsWhatThePathCanSend(t *testing.T) {
 
 func TestBurstsDoNotGrowTheWindowsBeyondTheAcknowledgedRate(t *testing.T) {
 	const roundTripTime, packetTime = 40 * time.Millisecond, 600 * time.Microsecond // 20 Mbit/s
-	now, uplink := time.Now(), NewUplink()
-	path := uplink.NewPath()
+	now, uplink := time.Now(), NewUplink(time.Now())
+	path := uplink.NewPath(time.Now())
 	for range 20 {
 		// A burst fills the windows. Its first packets find an empty queue, and the sender pauses after its last.
 		for path.CanSend(false) {

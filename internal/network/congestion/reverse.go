@@ -14,6 +14,9 @@ var timestampOrigin = func() time.Time {
 	return now.Add(-time.Duration(now.Nanosecond()) % time.Millisecond) // Truncate would drop the monotonic reading.
 }()
 
+// ConvertTime returns the time.Time for a reading of a monotonic clock. No result of this package depends on its origin.
+func ConvertTime(reading time.Duration) time.Time { return timestampOrigin.Add(reading) }
+
 // Timestamp is a monotonic time in milliseconds. It wraps around, and its origin differs between processes.
 type Timestamp uint16
 

@@ -15,7 +15,7 @@ func TestSampleCountsAckDelayOnlyUpToThePacketsOwn(t *testing.T) {
 		"both wait briefly":     {15 * time.Millisecond, 15 * time.Millisecond, 30 * time.Millisecond},
 		"both wait long":        {80 * time.Millisecond, 80 * time.Millisecond, 80*time.Millisecond + maxCountedReverseDelay},
 	} {
-		path, now := NewUplink().NewPath(), time.Now()
+		path, now := NewUplink(time.Now()).NewPath(time.Now()), time.Now()
 		path.RecordHandshake(2 * oneWayDelay)
 		measureSample := func(packetDelay, ackDelay time.Duration) time.Duration {
 			now = now.Add(time.Second)

@@ -13,6 +13,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/internal/network/handshake"
+
 	"furrow.example/furrow/internal/testing/testbed/radio"
 	"furrow.example/furrow/internal/testing/virtualtime"
 )
@@ -50,7 +52,7 @@ func TestDialsToSilentNodesAreBoundedAndDoNotStarveLaterOnes(t *testing.T) {
 		tlsConfig := withHTTP3Protocol(&tls.Config{ServerName: "node"})
 		for range 40 {
 			dials.Go(func() {
-				_, err := endpoint.Dial(ctx, slices.Repeat([]string{"127.0.0.1:2"}, HedgeCount), HedgeInterval, tlsConfig)
+				_, err := endpoint.Dial(ctx, slices.Repeat([]string{"127.0.0.1:2"}, handshake.HedgeCount), HedgeInterval, tlsConfig)
 				assert.ErrorIs(t, err, context.Canceled)
 			})
 		}

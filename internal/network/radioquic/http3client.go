@@ -20,7 +20,7 @@ import (
 
 const (
 	clientKeepAlivePeriod = 15 * time.Second
-	// clientDialCount is below HedgeCount because clients dial when a node is silent, and so often dial a lost one. Each
+	// clientDialCount is below handshake.HedgeCount because clients dial when a node is silent, and so often dial a lost one. Each
 	// attempt then sends about 10 kB.
 	clientDialCount = 2
 )

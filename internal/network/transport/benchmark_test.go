@@ -81,14 +81,15 @@ func BenchmarkLoopbackRequest(b *testing.B) {
 			client.deliverMessage(b, server, platform.ClassData, 100)
 			var request, reply platform.Message = testMessage{size: 4096}, testMessage{size: 32}
 			slots := make(chan struct{}, test.concurrency)
-			server.Handle(platform.ServiceLog, func(ident.Member, []byte) { server.Send("a", platform.ServiceLog, test.class, reply) })
+			server.Handle(platform.ServiceLog, func(ident.Member, []byte) { server.transport.Send("a", platform.ServiceLog, test.class, reply) })
 			client.Handle(platform.ServiceLog, func(ident.Member, []byte) { <-slots })
+			sendRequest := func() { client.transport.Send("b", platform.ServiceLog, test.class, request) }
 			b.SetBytes(4096)
 			b.ReportAllocs()
 			initialCPU := readCPUTime(b)
 			for b.Loop() {
 				slots <- struct{}{}
-				client.Send("b", platform.ServiceLog, test.class, request)
+				client.loop.Post(sendRequest)
 			}
 			b.ReportMetric(float64((readCPUTime(b)-initialCPU).Microseconds())/float64(b.N), "cpu-µs/op")
 		})
@@ -131,7 +132,7 @@ func BenchmarkFieldLoad(b *testing.B) {
 		node := cluster.startNode(fmt.Sprintf("node-%d", index))
 		node.Handle(platform.ServiceLog, func(from ident.Member, _ []byte) {
 			node.loop.AfterFunc(10*time.Millisecond, func() {
-				node.Send(from.Name, platform.ServiceDelivery, platform.ClassData, testMessage{size: 32})
+				node.transport.Send(from.Name, platform.ServiceDelivery, platform.ClassData, testMessage{size: 32})
 			})
 		})
 		nodes[index] = node

@@ -1,11 +1,13 @@
 package transport
 
 import (
+	"crypto/cipher"
 	"os"
 	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/crypto/chacha20poly1305"
 
 	"furrow.example/furrow/internal/platform"
 )
@@ -23,8 +25,12 @@ func TestProcessorWithoutAESUsesChaCha20(t *testing.T) {
 		a, b := cluster.startPair()
 		a.deliverMessage(t, b, platform.ClassData, 4096)
 		b.deliverMessage(t, a, platform.ClassData, 4096)
+		var sealer cipher.AEAD
 		b.updatePeer("a", func(p *peer) {
-			require.IsType(t, chaChaSuite.newCipher(make([]byte, chaChaSuite.keyBytes)), p.sendingSession().sealer)
+			sealer = p.sendingSession().sealer
 		})
+		expected, err := chacha20poly1305.New(make([]byte, chacha20poly1305.KeySize))
+		require.NoError(t, err)
+		require.IsType(t, expected, sealer)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
@@ -16,7 +17,10 @@ import (
 	"go.uber.org/goleak"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/network/handshake"
+	"furrow.example/furrow/internal/network/handshake/quichandshake"
 	"furrow.example/furrow/internal/network/pki"
+	"furrow.example/furrow/internal/network/udpbatch"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/eventloop"
 	"furrow.example/furrow/internal/testing/testbed/radio"
@@ -41,6 +45,8 @@ type testCluster struct {
 	// listen opens the socket of a node. It may ignore port.
 	listen     func(link *radio.Radio, port uint16) net.PacketConn
 	startCount uint64
+	// sequencer, if set, replaces the event loops and the handshakes.
+	sequencer *sequencer
 }
 
 func newTestCluster(t testing.TB, conditions radio.Conditions) *testCluster {
@@ -75,11 +81,17 @@ type receipt struct {
 	latency     time.Duration
 }
 
+// testNode has the methods of its transport for the goroutine of a test. Code on the event loop uses transport itself.
 type testNode struct {
-	*Transport
-	radio *radio.Radio
-	loop  *eventloop.Loop
-	stop  func()
+	transport   *Transport
+	self        ident.Member
+	credentials *pki.Credentials
+	socket      net.PacketConn
+	radio       *radio.Radio
+	loop        Loop
+	// call runs event on the loop, and waits for it.
+	call func(event func())
+	stop func()
 
 	mutex      sync.Mutex
 	sentCount  int
@@ -103,34 +115,65 @@ func (c *testCluster) startPair() (a, b *testNode) {
 
 func (c *testCluster) startProcess(credentials *pki.Credentials, port uint16) *testNode {
 	c.startCount++
-	n := &testNode{radio: radio.New(c.startCount, c.conditions), loop: eventloop.New(time.Now)}
-	socket := c.listen(n.radio, port)
-	var err error
-	n.Transport, err = New(Config{
-		Self:        ident.Member{Name: credentials.Name(), Disk: 7, Incarnation: c.startCount},
-		Credentials: credentials,
-		Conn:        socket,
-		Post:        n.loop.Post,
-		Logger:      slog.New(slog.NewTextHandler(n, nil)),
-	})
-	require.NoError(c.t, err)
-	for class := range classCount {
-		n.Handle(platform.Service(class), func(from ident.Member, payload []byte) { n.recordReceipt(from, class, payload) })
+	n := &testNode{
+		self: ident.Member{Name: credentials.Name(), Disk: 7, Incarnation: c.startCount}, credentials: credentials, radio: radio.New(c.startCount, c.conditions),
 	}
-	n.OnReconnect(func(name string) {
+	n.socket = c.listen(n.radio, port)
+	socket, err := udpbatch.Adapt(n.socket)
+	require.NoError(c.t, err)
+	stopLoop := func() {}
+	if c.sequencer != nil {
+		c.sequencer.attachNode(n, socket)
+	} else {
+		stopLoop = n.startLoop(c.t, socket)
+	}
+	n.stop = sync.OnceFunc(func() {
+		stopLoop()
+		require.NoError(c.t, socket.Close())
+	})
+	c.t.Cleanup(n.stop)
+	return n
+}
+
+func (n *testNode) startLoop(t testing.TB, socket udpbatch.Socket) (stop func()) {
+	loop := eventloop.New(time.Now)
+	if _, isReal := n.socket.(*net.UDPConn); isReal {
+		var err error
+		loop, err = eventloop.Open(time.Now)
+		require.NoError(t, err)
+	}
+	n.loop, n.call = loop, func(event func()) { _ = loop.Call(context.Background(), event) } // A stopped node does nothing.
+	handshaker := quichandshake.New(quichandshake.Config{
+		Self: n.self, Credentials: n.credentials, LocalAddress: n.socket.LocalAddr(), Loop: loop, Logger: n.newLogger(),
+	})
+	n.createTransport(socket, handshaker)
+	require.NoError(t, handshaker.Listen(n.transport))
+	require.NoError(t, socket.StartReading(loop, n.transport.HandlePackets))
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { loop.Run(ctx) })
+	return func() {
+		cancel()
+		running.Wait()
+		require.NoError(t, handshaker.Close())
+		require.NoError(t, loop.Close())
+	}
+}
+
+func (n *testNode) newLogger() *slog.Logger { return slog.New(slog.NewTextHandler(n, nil)) }
+
+func (n *testNode) createTransport(socket udpbatch.Writer, handshaker handshake.Handshaker) {
+	n.transport = New(Config{
+		Self: n.self, Loop: n.loop, Socket: socket, Handshaker: handshaker, Random: rand.New(rand.NewPCG(n.self.Incarnation, 0)), Logger: n.newLogger(),
+	})
+	for class := range classCount {
+		n.transport.Handle(platform.Service(class), func(from ident.Member, payload []byte) { n.recordReceipt(from, class, payload) })
+	}
+	n.transport.OnReconnect(func(name string) {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
 		n.reconnects = append(n.reconnects, name)
 	})
-	ctx, cancel := context.WithCancel(context.Background())
-	go n.loop.Run(ctx)
-	n.stop = sync.OnceFunc(func() {
-		require.NoError(c.t, n.Close())
-		require.NoError(c.t, socket.Close())
-		cancel()
-	})
-	c.t.Cleanup(n.stop)
-	return n
 }
 
 // crash stops the node without a word to its peers.

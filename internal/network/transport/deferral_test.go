@@ -25,7 +25,7 @@ func (n *testNode) answerMessages(receivedBytes, sentBytes int) {
 	n.Handle(platform.Service(class), func(from ident.Member, payload []byte) {
 		n.recordReceipt(from, class, payload)
 		if len(payload) == receivedBytes {
-			n.loop.AfterFunc(replyDelay, func() { n.Send(from.Name, platform.Service(class), class, testMessage{size: sentBytes}) })
+			n.loop.AfterFunc(replyDelay, func() { n.transport.Send(from.Name, platform.Service(class), class, testMessage{size: sentBytes}) })
 		}
 	})
 }

@@ -8,9 +8,7 @@ import (
 
 // MeasureUplink implements platform.Network.
 func (t *Transport) MeasureUplink() platform.Uplink {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	now, roundTripTime, unsentBytes := time.Now(), t.estimateTypicalRTT(), 0
+	now, roundTripTime, unsentBytes := t.now(), t.estimateTypicalRTT(), 0
 	uplink := platform.Uplink{
 		BytesPerSecond:    t.scheduler.uplink.EstimateRate(now, roundTripTime),
 		MaxBytesPerSecond: t.scheduler.uplink.EstimateRateBound(now, roundTripTime),
@@ -33,13 +31,11 @@ func (t *Transport) estimateRate(now time.Time) int64 {
 
 // MeasureDelivery implements platform.Network.
 func (t *Transport) MeasureDelivery(name string) (delivery platform.Delivery) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	p := t.peers[name]
 	if p == nil {
 		return delivery
 	}
-	delivery.Silence = p.measureSilence(time.Now())
+	delivery.Silence = p.measureSilence(t.now())
 	if !p.isIdle() { // Replies that await their deferred acks do not count.
 		for id := range laneCount {
 			delivery.HeldBytes[laneSettings[id].class] += p.lanes[id].queuedBytes

@@ -1,15 +1,16 @@
 // Package transport implements platform.Network on one UDP socket.
 //
-// Two nodes use QUIC only for a mutual TLS handshake, from which they export the keys of a session. A peer's name comes
-// from its certificate, and its disk and incarnation from the hello that follows the handshake. An address is only a
-// hint where to dial. A session has no goroutine, timer or keepalive, so a node keeps one with every peer that it has
-// ever used, and reaches it in half a round trip.
+// It is a state machine without goroutines or locks, which the event loop of a node process or the simulator drives.
+//
+// Two nodes obtain the keys of a session from a handshake (package handshake), which also tells them each other's name, disk
+// and incarnation. An address is only a hint where to dial. A session has no timer or keepalive, so a node keeps one with
+// every peer that it has ever used, and reaches it in half a round trip.
 //
 // All messages travel in packets that are sealed with those keys (wire.go, session.go):
 //
 //   - Send puts a message in one of the peer's lanes, by priority (lane.go).
 //   - One scheduler cuts the lanes of all peers into packets, as windows and measured rates allow (scheduler.go, transmit.go).
-//   - The receiver reassembles the messages (receive.go, reassembly.go) and passes them to the event loop (inbox.go).
+//   - The receiver reassembles the messages (receive.go, reassembly.go) and passes them to their handlers (inbox.go).
 //   - It acknowledges ranges of packet numbers, in a packet that it sends anyway if there is one (ack.go).
 //   - A small reply gets no packet for its ack, because the probe of its request recovers it (deferral.go).
 //   - The sender repeats the fragments of lost packets, but waits for those that are only late (recovery.go, reordering.go).
@@ -19,6 +20,4 @@
 //
 // Packet and message numbers belong to a pair of processes, not to a session. So a further handshake, whether for new
 // keys or from a simultaneous dial, loses and reorders nothing.
-//
-// One mutex guards all peers and sessions. Nothing waits for a peer or for the event loop while holding it.
 package transport

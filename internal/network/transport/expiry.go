@@ -23,9 +23,8 @@ func (t *Transport) Forget(name string) {
 	t.updatePeer(name, func(p *peer) { p.retention = forgottenRetention })
 }
 
-// newPeer needs the mutex.
 func (t *Transport) newPeer(name string) *peer {
-	p := &peer{transport: t, name: name, path: t.scheduler.uplink.NewPath(), retention: initialRetention}
+	p := &peer{transport: t, name: name, path: t.scheduler.uplink.NewPath(t.now()), retention: initialRetention}
 	p.nextPacketNumber = t.firstCounters.packetNumber
 	for id := range laneCount {
 		p.lanes[id].firstSequence = t.firstCounters.sequence
@@ -34,10 +33,10 @@ func (t *Transport) newPeer(name string) *peer {
 }
 
 // deleteIfExpired must run once in each maintenanceInterval.
-func (p *peer) deleteIfExpired(now time.Time) {
+func (p *peer) deleteIfExpired(now time.Time) (isDeleted bool) {
 	p.unusedDuration += maintenanceInterval
 	if p.isRevoked || p.isActive || p.dialer.cancel != nil || min(p.unusedDuration, now.Sub(p.lastHeardTime)) < p.retention {
-		return
+		return false
 	}
 	p.revoke() // releases sessions and queues, and disables any remaining reference to this record
 	counters := &p.transport.firstCounters
@@ -46,4 +45,5 @@ func (p *peer) deleteIfExpired(now time.Time) {
 		counters.sequence = max(counters.sequence, p.lanes[id].firstSequence)
 	}
 	delete(p.transport.peers, p.name)
+	return true
 }

@@ -12,9 +12,7 @@ import (
 )
 
 func (n *testNode) listPeerNames() []string {
-	n.Transport.mutex.Lock()
-	defer n.Transport.mutex.Unlock()
-	return slices.Sorted(maps.Keys(n.peers))
+	return queryNode(n, func() []string { return slices.Sorted(maps.Keys(n.transport.peers)) })
 }
 
 func TestRecordsOfFormerMembersAreDeleted(t *testing.T) {

@@ -2,10 +2,10 @@ package transport
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/network/congestion"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -17,9 +17,6 @@ const (
 	maxLoopbackBytes = 64 << 20
 	// messageOverheadBytes is charged for each queued message, so that empty messages are bounded too.
 	messageOverheadBytes = 96
-	// After dispatchBytes or dispatchTime, the inbox lets the event loop run its timers, which send the heartbeats.
-	dispatchBytes = 1 << 20
-	dispatchTime  = 20 * time.Millisecond
 )
 
 type handler = func(from ident.Member, payload []byte)
@@ -54,30 +51,24 @@ func (q *deliveryQueue) pop() delivery {
 	return head
 }
 
-// inbox passes received messages to the event loop: heartbeats and urgent messages first, and many for one wakeup.
+// inbox passes received messages to their handlers, heartbeats and urgent messages first. While the handlers are behind, it
+// lets the loop read the socket and run its timers, so that packets are acknowledged and heartbeats pass the backlog.
 type inbox struct {
-	postDispatch func()
+	loop Loop
+	// dispatch is dispatchMessages. It is queued or running if isPosted.
+	dispatch func()
+	isPosted bool
 
-	mutex           sync.Mutex
 	handlers        [serviceCount]handler
 	urgent, regular deliveryQueue
 	urgentDelay     time.Duration
 	dispatchedBytes int64
-	// isPosted means that dispatch is queued or running.
-	isPosted, isClosed bool
 }
 
-func newInbox(post func(func())) *inbox {
-	b := &inbox{}
-	dispatch := b.dispatchMessages
-	b.postDispatch = func() { post(dispatch) }
+func newInbox(loop Loop) *inbox {
+	b := &inbox{loop: loop}
+	b.dispatch = b.dispatchMessages
 	return b
-}
-
-func (b *inbox) setHandler(service platform.Service, handle handler) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.handlers[service] = handle
 }
 
 func (b *inbox) selectQueue(class platform.Class) *deliveryQueue {
@@ -89,85 +80,51 @@ func (b *inbox) selectQueue(class platform.Class) *deliveryQueue {
 
 // hasCapacity reports whether the queue of class holds less than limit bytes.
 func (b *inbox) hasCapacity(class platform.Class, limit int) bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
 	return b.selectQueue(class).queuedBytes < limit
 }
 
-func (b *inbox) push(d delivery, class platform.Class) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.isClosed {
-		return
-	}
-	d.arrivalTime = time.Now()
+func (b *inbox) push(d delivery, class platform.Class, arrivalTime time.Time) {
+	d.arrivalTime = arrivalTime
 	b.selectQueue(class).push(d)
 	if !b.isPosted {
 		b.isPosted = true
-		b.postDispatch()
+		b.loop.Post(b.dispatch)
 	}
 }
 
-// dispatchMessages runs on the event loop.
 func (b *inbox) dispatchMessages() {
-	for budget, startTime := dispatchBytes, time.Now(); budget > 0 && time.Since(startTime) < dispatchTime; {
-		next, handle, ok := b.takeNext()
-		if !ok {
+	for b.dispatchNext(); !b.isEmpty(); b.dispatchNext() {
+		if b.loop.ShouldYield() {
+			b.loop.Post(b.dispatch)
 			return
 		}
-		budget -= next.size()
-		if handle != nil {
-			handle(next.from, next.payload)
-		}
 	}
-	b.postDispatch()
+	b.isPosted = false
 }
 
-// takeNext returns the next message, and its handler or nil.
-func (b *inbox) takeNext() (next delivery, handle handler, ok bool) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	switch {
-	case b.urgent.queuedBytes > 0:
+func (b *inbox) isEmpty() bool { return b.urgent.queuedBytes+b.regular.queuedBytes == 0 }
+
+func (b *inbox) dispatchNext() {
+	var next delivery
+	if b.urgent.queuedBytes > 0 {
 		next = b.urgent.pop()
-		b.urgentDelay = platform.UpdateQueueDelay(b.urgentDelay, time.Since(next.arrivalTime))
-	case b.regular.queuedBytes > 0:
+		b.urgentDelay = platform.UpdateQueueDelay(b.urgentDelay, b.measureAge(next))
+	} else {
 		next = b.regular.pop()
-	default:
-		b.isPosted = false
-		return delivery{}, nil, false
 	}
 	b.dispatchedBytes += int64(len(next.payload))
-	if next.service < serviceCount {
-		handle = b.handlers[next.service]
+	if next.service < serviceCount && b.handlers[next.service] != nil {
+		b.handlers[next.service](next.from, next.payload)
 	}
-	return next, handle, true
 }
 
-func (b *inbox) getUrgentDelay() time.Duration {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.urgentDelay
+func (b *inbox) measureAge(d delivery) time.Duration {
+	return congestion.ConvertTime(b.loop.Now()).Sub(d.arrivalTime)
 }
 
 func (b *inbox) measureRegularDelay() time.Duration {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
 	if b.regular.queuedBytes == 0 {
 		return 0
 	}
-	return time.Since(b.regular.deliveries[b.regular.headIndex].arrivalTime)
-}
-
-func (b *inbox) countDispatchedBytes() int64 {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.dispatchedBytes
-}
-
-func (b *inbox) close() {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.isClosed = true
-	b.urgent, b.regular = deliveryQueue{}, deliveryQueue{}
+	return b.measureAge(b.regular.deliveries[b.regular.headIndex])
 }

@@ -22,29 +22,15 @@ const (
 	maxSessionCount = 4096
 )
 
-// runMaintenance serves all timeouts that need no precision with one timer.
-func (t *Transport) runMaintenance() {
-	ticker := time.NewTicker(maintenanceInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			t.maintainPeers()
-		case <-t.ctx.Done():
-			return
-		}
-	}
-}
-
+// maintainPeers serves all timeouts that need no precision with one timer.
 func (t *Transport) maintainPeers() {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	now := time.Now()
+	t.loop.AfterFunc(maintenanceInterval, t.maintainPeers)
+	now := t.now()
+	t.orderedPeers = slices.DeleteFunc(t.orderedPeers, func(p *peer) bool { return p.deleteIfExpired(now) })
 	var recentRTTs []time.Duration
 	var leastRecent *peer
-	for _, p := range t.peers {
+	for _, p := range t.orderedPeers {
 		p.maintainSession(now)
-		p.deleteIfExpired(now)
 		if p.smoothedRTT > 0 && now.Sub(p.lastHeardTime) < 2*maintenanceInterval {
 			recentRTTs = append(recentRTTs, p.smoothedRTT)
 		}

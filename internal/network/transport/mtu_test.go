@@ -112,7 +112,7 @@ func TestLargestHeartbeatFitsTheSmallestMTUDespiteTheLargestAck(t *testing.T) {
 		for lastIndex := range uint64(maxAckIntervals) {
 			a.updatePeer("b", func(p *peer) {
 				p.nextPacketNumber = max(p.nextPacketNumber, maxCounter-1000)
-				p.received = receivedPackets{arrivalTime: time.Now().Add(-1000 * time.Hour), ackDeadline: time.Now().Add(time.Hour)}
+				p.received = receivedPackets{arrivalTime: p.transport.now().Add(-1000 * time.Hour), ackDeadline: p.transport.now().Add(time.Hour)}
 				for index := range lastIndex + 1 {
 					const step = maxCounter / (2 * maxAckIntervals)
 					p.received.numbers.add(interval{(2*index + 1) * step, (2*index + 2) * step})

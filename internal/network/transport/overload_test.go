@@ -108,7 +108,7 @@ func TestRandomLossAndFadesDoNotLimitTheRate(t *testing.T) {
 			}
 			sleep(10 * time.Millisecond)
 			hub.updatePeer(name, func(p *peer) {
-				if p.path.IsBusy(time.Now()) {
+				if p.path.IsBusy(p.transport.now()) {
 					busyCount++
 				}
 			})

@@ -8,20 +8,18 @@ import (
 
 // MeasureProgress implements platform.Network.
 func (t *Transport) MeasureProgress(name string, class platform.Class) platform.Progress {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	p := t.peers[name]
 	if p == nil {
 		return platform.Progress{SendIdleTime: platform.MaxIdleTime, ReceiveIdleTime: platform.MaxIdleTime}
 	}
 	id := p.selectLane(class, maxOrderedBytes)
-	sending := &p.lanes[id]
+	sending, now := &p.lanes[id], t.now()
 	return platform.Progress{
-		SendIdleTime:    min(time.Since(sending.progressTime), platform.MaxIdleTime),
-		ReceiveIdleTime: min(time.Since(p.reassemblers[id].progressTime), platform.MaxIdleTime),
+		SendIdleTime:    min(now.Sub(sending.progressTime), platform.MaxIdleTime),
+		ReceiveIdleTime: min(now.Sub(p.reassemblers[id].progressTime), platform.MaxIdleTime),
 		IsSending:       len(sending.messages) > 0 && len(sending.messages[0].payload) >= platform.MinProgressBytes,
 
-		IsReceivingUnordered: time.Since(p.reassemblers[laneLarge].progressTime) < queueTimeout,
+		IsReceivingUnordered: now.Sub(p.reassemblers[laneLarge].progressTime) < queueTimeout,
 	}
 }
 

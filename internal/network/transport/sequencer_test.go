@@ -1,10 +1,11 @@
 package transport
 
 import (
-	"bytes"
 	"cmp"
+	"crypto/aes"
+	"crypto/cipher"
 	"encoding/binary"
-	"net"
+	"errors"
 	"net/netip"
 	"slices"
 	"sync"
@@ -13,15 +14,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/internal/network/handshake"
 	"furrow.example/furrow/internal/network/udpbatch"
-	"furrow.example/furrow/internal/testing/testbed/radio"
+	"furrow.example/furrow/internal/platform"
 )
 
 // sequencer makes a run in virtual time reproducible. The runtime orders the timers and goroutines of one instant at
 // random, so the sequencer queues the events of all transports, and runs them in a fixed order on the test's goroutine.
 type sequencer struct {
 	cluster *testCluster
-	sockets map[*radio.Radio]*sequencedSocket
+	origin  time.Time
 	wakeup  chan struct{}
 
 	mutex  sync.Mutex
@@ -35,6 +37,7 @@ const (
 	eventPackets eventKind = iota
 	eventPosted
 	eventTimer
+	eventIdle
 )
 
 type sequencedEvent struct {
@@ -45,14 +48,8 @@ type sequencedEvent struct {
 
 // newSequencer must precede the start of the cluster's nodes.
 func newSequencer(cluster *testCluster) *sequencer {
-	s := &sequencer{cluster: cluster, sockets: map[*radio.Radio]*sequencedSocket{}, wakeup: make(chan struct{}, 1)}
-	listen := cluster.listen
-	cluster.listen = func(link *radio.Radio, port uint16) net.PacketConn {
-		conn := listen(link, port)
-		s.sockets[link] = &sequencedSocket{PacketConn: conn, Socket: udpbatch.Adapt(conn), sequencer: s, port: port}
-		return s.sockets[link]
-	}
-	return s
+	cluster.sequencer = &sequencer{cluster: cluster, origin: time.Now(), wakeup: make(chan struct{}, 1)}
+	return cluster.sequencer
 }
 
 func (s *sequencer) enqueueEvent(event sequencedEvent) {
@@ -99,68 +96,68 @@ func (s *sequencer) runFor(duration time.Duration) {
 
 // connectFlow installs a session at both ends, because a QUIC handshake has goroutines and random numbers of its own.
 func (s *sequencer) connectFlow(f flow, handshakeRoundTripTime time.Duration) {
-	secret := make([]byte, aesSuite.computeSecretBytes())
-	binary.BigEndian.PutUint16(secret, f.from.port())
-	binary.BigEndian.PutUint16(secret[2:], f.to.port())
+	var id handshake.SessionID
+	binary.BigEndian.PutUint16(id[:], f.from.port())
+	binary.BigEndian.PutUint16(id[2:], f.to.port())
 	for _, end := range []flow{f, {f.to, f.from}} {
-		local, remote := end.from, end.to
-		s.attachNode(local)
-		var added *session
-		local.updatePeer(remote.self.Name, func(p *peer) {
-			added = newSession(p, netip.MustParseAddrPort(remote.address()), aesSuite, secret, end == f)
-		})
-		require.NoError(s.cluster.t, local.addSession(added, handshakeRoundTripTime))
-		require.NoError(s.cluster.t, local.confirmSession(added, hello{remote.self.Disk, remote.self.Incarnation}))
+		local, remote := end.from.transport, end.to.self
+		require.NoError(s.cluster.t, local.AddSession(handshake.Session{
+			ID: id, PeerName: remote.Name, Address: netip.MustParseAddrPort(end.to.address()), RoundTripTime: handshakeRoundTripTime,
+			Sealer: newTestCipher(end.from.port()), Opener: newTestCipher(end.to.port()),
+		}))
+		require.NoError(s.cluster.t, local.ConfirmSession(id, handshake.Hello{Disk: remote.Disk, Incarnation: remote.Incarnation}))
 	}
 }
 
-func (s *sequencer) attachNode(n *testNode) {
-	socket := s.sockets[n.radio]
-	if socket.transport != nil {
-		return
-	}
-	socket.transport = n.Transport
-	n.Transport.mutex.Lock()
-	defer n.Transport.mutex.Unlock()
-	n.post = func(run func()) { s.enqueueEvent(sequencedEvent{eventPosted, socket.port, run}) }
-	n.scheduler.timer.Stop()
-	n.scheduler.timer = time.AfterFunc(time.Hour, func() { s.enqueueEvent(sequencedEvent{eventTimer, socket.port, n.handleTimer}) })
+func newTestCipher(key uint16) cipher.AEAD {
+	// Both fail only for a wrong size.
+	block, _ := aes.NewCipher(binary.BigEndian.AppendUint16(make([]byte, 14), key))
+	aead, _ := cipher.NewGCM(block)
+	return aead
 }
 
-// sequencedSocket passes the packets of one instant to its transport as one event.
-type sequencedSocket struct {
-	net.PacketConn
-	udpbatch.Socket
-	sequencer *sequencer
-	port      uint16
-	transport *Transport
-	// unread is guarded by the mutex of the sequencer.
-	unread []udpbatch.Packet
+// attachNode gives n no handshaker, because a handshake would make the run irreproducible.
+func (s *sequencer) attachNode(n *testNode, socket udpbatch.Socket) {
+	n.loop, n.call = sequencedLoop{s, n.port(), eventPosted}, func(event func()) { event() }
+	n.createTransport(socket, absentHandshaker{})
+	require.NoError(s.cluster.t, socket.StartReading(sequencedLoop{s, n.port(), eventPackets}, n.transport.HandlePackets))
 }
 
-// ReadPackets returns only when the socket fails.
-func (s *sequencedSocket) ReadPackets() ([]udpbatch.Packet, error) {
-	for {
-		packets, err := s.Socket.ReadPackets()
-		if err != nil {
-			return nil, err
-		}
-		s.sequencer.mutex.Lock()
-		isQueued := len(s.unread) > 0
-		for _, packet := range packets {
-			s.unread = append(s.unread, udpbatch.Packet{Data: bytes.Clone(packet.Data), Source: packet.Source})
-		}
-		s.sequencer.mutex.Unlock()
-		if !isQueued {
-			s.sequencer.enqueueEvent(sequencedEvent{eventPackets, s.port, s.deliverPackets})
-		}
-	}
+// absentHandshaker panics at a dial, and at a packet of a handshake.
+type absentHandshaker struct{ handshake.Handshaker }
+
+func (absentHandshaker) CountConnections() int { return 0 }
+
+// sequencedLoop is the Loop of one node, and the udpbatch.Loop of its socket.
+type sequencedLoop struct {
+	*sequencer
+	port       uint16
+	postedKind eventKind
 }
 
-func (s *sequencedSocket) deliverPackets() {
-	s.sequencer.mutex.Lock()
-	packets := s.unread
-	s.unread = nil
-	s.sequencer.mutex.Unlock()
-	require.Empty(s.sequencer.cluster.t, s.transport.handlePackets(packets), "a handshake makes the run irreproducible")
+func (l sequencedLoop) Now() time.Duration              { return time.Since(l.origin) }
+func (sequencedLoop) WallTime() time.Time               { return time.Now() }
+func (sequencedLoop) ShouldYield() bool                 { return false }
+func (sequencedLoop) WatchDescriptor(int, func()) error { return errors.ErrUnsupported }
+func (l sequencedLoop) Post(event func()) {
+	l.enqueueEvent(sequencedEvent{l.postedKind, l.port, event})
 }
+func (l sequencedLoop) RunBeforeIdle(callback func()) {
+	l.enqueueEvent(sequencedEvent{eventIdle, l.port, callback})
+}
+
+func (l sequencedLoop) AfterFunc(delay time.Duration, callback func()) platform.Timer {
+	timer := &sequencedTimer{}
+	time.AfterFunc(delay, func() {
+		l.enqueueEvent(sequencedEvent{eventTimer, l.port, func() {
+			if !timer.isStopped {
+				callback()
+			}
+		}})
+	})
+	return timer
+}
+
+type sequencedTimer struct{ isStopped bool }
+
+func (t *sequencedTimer) Stop() { t.isStopped = true }

@@ -6,15 +6,16 @@ import (
 	"net/netip"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/network/handshake"
 	"furrow.example/furrow/internal/network/pathmtu"
 )
 
-// The formats of the packets outside QUIC. Sizes are in bytes.
+// The formats of the packets outside handshakes. Sizes are in bytes.
 //
 //	sealed:           0x01 | session id (8) | packet number (uvarint) | encrypted content | tag (16)
 //	unknown session:  0x02 | session id (8)
 //
-// A sealed packet uses a cipherSuite with one key for each direction. Its packet number is the nonce, and its header is
+// A sealed packet uses an AEAD with one key for each direction. Its packet number is the nonce, and its header is
 // the additional data. Keys exist only in memory, so a restart cannot repeat a nonce.
 const (
 	packetSealed         = 0x01
@@ -22,20 +23,19 @@ const (
 
 	sessionIDEnd   = 1 + 8
 	maxPacketBytes = pathmtu.Max - pathmtu.IPv4HeaderBytes
-	tagBytes       = 16
+	tagBytes       = handshake.TagBytes
 
-	sessionExporterLabel = "EXPORTER-furrow-datagram-v1"
 	// rekeyPacketCount is the confidentiality limit of AES-GCM in RFC 9001. A sender that reaches it dials again.
 	rekeyPacketCount = 1 << 23
 )
 
-type sessionID [8]byte
+func readSessionID(packet []byte) handshake.SessionID {
+	return handshake.SessionID(packet[1:sessionIDEnd])
+}
 
-func readSessionID(packet []byte) sessionID { return sessionID(packet[1:sessionIDEnd]) }
-
-// session holds the keys of one handshake. The transport's mutex guards it.
+// session holds the keys of one handshake.
 type session struct {
-	id      sessionID
+	id      handshake.SessionID
 	peer    *peer
 	address netip.AddrPort
 	// member is the process that holds the other end. It is zero until its hello arrives.
@@ -45,19 +45,8 @@ type session struct {
 	isSuspect bool
 
 	sealer, opener cipher.AEAD
-	nonce          [12]byte
+	nonce          [handshake.NonceBytes]byte
 	sentCount      uint64
-}
-
-// newSession splits secret, which both ends have exported from their TLS connection.
-func newSession(p *peer, address netip.AddrPort, suite cipherSuite, secret []byte, isDialer bool) *session {
-	s := &session{peer: p, address: address}
-	keys := secret[copy(s.id[:], secret):]
-	s.sealer, s.opener = suite.newCipher(keys[:suite.keyBytes]), suite.newCipher(keys[suite.keyBytes:])
-	if !isDialer {
-		s.sealer, s.opener = s.opener, s.sealer
-	}
-	return s
 }
 
 func (s *session) isConfirmed() bool { return !s.member.IsZero() }

@@ -95,8 +95,6 @@ func (s *Stats) recordSealedPacket(ipPacketBytes int, parts packetBytes, isProbe
 
 // Stats returns a copy of the transport's statistics.
 func (t *Transport) Stats() Stats {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.stats.SessionCount, t.stats.ConnectionCount = len(t.sessions), int(t.connectionCount.Load())
+	t.stats.SessionCount, t.stats.ConnectionCount = len(t.sessions), t.handshaker.CountConnections()
 	return t.stats
 }

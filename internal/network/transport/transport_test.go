@@ -269,15 +269,39 @@ func TestLongPartitionDropsQueuesAndReportsTheReconnect(t *testing.T) {
 	})
 }
 
-func TestBlockedEventLoopStopsTheSender(t *testing.T) {
+func TestSlowHandlerStopsTheSender(t *testing.T) {
 	runInVirtualTime(t, cleanLink, func(t *testing.T, cluster *testCluster) {
 		a, b := cluster.startPair()
-		b.loop.Post(func() { time.Sleep(10 * time.Second) })
-		for range 48 {
-			a.sendMessage("b", platform.ClassData, 256<<10)
+		// The handler takes a tenth of the link's rate.
+		b.Handle(platform.Service(platform.ClassData), func(from ident.Member, payload []byte) {
+			b.recordReceipt(from, platform.ClassData, payload)
+			time.Sleep(15 * time.Millisecond)
+		})
+		const messageCount = 3500
+		for range messageCount {
+			a.sendMessage("b", platform.ClassData, 4096)
 		}
 		time.Sleep(9 * time.Second)
 		require.Greater(t, a.QueuedBytes("b"), 3<<20)
+		require.Greater(t, queryNode(b, b.transport.InboxDelay), 5*time.Second)
+		require.Less(t, a.deliverMessage(t, b, platform.ClassHeartbeat, 100).latency, 100*time.Millisecond)
+		waitUntil(t, func() bool { return len(b.listReceipts()) == messageCount+1 })
+		require.Zero(t, a.Stats().DropCount)
+	})
+}
+
+func TestBlockedEventLoopIsASilentPeer(t *testing.T) {
+	runInVirtualTime(t, cleanLink, func(t *testing.T, cluster *testCluster) {
+		a, b := cluster.startPair()
+		a.deliverMessage(t, b, platform.ClassData, 100)
+		b.takeReceipts()
+		b.loop.Post(func() { time.Sleep(4 * time.Second) })
+		for range 48 {
+			a.sendMessage("b", platform.ClassData, 256<<10)
+		}
+		time.Sleep(3 * time.Second)
+		require.Greater(t, a.QueuedBytes("b"), 11<<20)
+		require.Greater(t, a.MeasureDelivery("b").Silence, 2*time.Second)
 		a.sendMessage("b", platform.ClassHeartbeat, 100)
 		waitUntil(t, func() bool { return len(b.listReceipts()) == 49 })
 		require.Equal(t, platform.ClassHeartbeat, b.listReceipts()[0].class)

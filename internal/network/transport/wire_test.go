@@ -2,7 +2,6 @@ package transport
 
 import (
 	"bytes"
-	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -10,8 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 )
-
-var testSecret = []byte("session:the dialer's key/the acceptor's/")
 
 func TestRangeSetMatchesASet(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
@@ -52,7 +49,7 @@ func TestReceivedPacketsAreReplaysAndNoOthersAreAcknowledged(t *testing.T) {
 }
 
 func TestEveryBitOfASealedPacketIsAuthenticated(t *testing.T) {
-	dialer, acceptor := newSession(nil, netip.AddrPort{}, aesSuite, testSecret, true), newSession(nil, netip.AddrPort{}, aesSuite, testSecret, false)
+	dialer, acceptor := &session{sealer: newTestCipher(1), opener: newTestCipher(2)}, &session{sealer: newTestCipher(2), opener: newTestCipher(1)}
 	header := dialer.appendHeader(make([]byte, 0, maxPacketBytes), maxCounter)
 	packet := dialer.sealPacket(header, maxCounter, 1400)
 	for bitIndex := range 8 * len(packet) {

@@ -2,6 +2,9 @@ package udpbatch
 
 import (
 	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
 	"net/netip"
 	"unsafe"
 
@@ -36,16 +39,52 @@ func (a *SocketAddress) Decode() netip.AddrPort {
 // getInterfaceIndex returns sin6_scope_id, which is zero unless the address is link-local.
 func (a *SocketAddress) getInterfaceIndex() int { return int(binary.NativeEndian.Uint32(a[24:])) }
 
-// transferMessage makes the system call SYS_SENDMSG or SYS_RECVMSG, without blocking. The call is raw, because an
-// ordinary one wakes the runtime's monitor thread, which then polls. See journal/decisions/idle-cpu.md.
-func transferMessage(call, descriptor uintptr, data, control []byte, address *SocketAddress) (length, controlLength int, err error) {
+func (a *SocketAddress) setInterfaceIndex(index int) {
+	binary.NativeEndian.PutUint32(a[24:], uint32(index))
+}
+
+// MessageHeader is the kernel's struct mmsghdr.
+type MessageHeader struct {
+	unix.Msghdr
+	Length uint32
+}
+
+// The system calls below do not block. They are raw, because an ordinary one wakes the runtime's monitor thread, which then
+// polls. See journal/decisions/idle-cpu.md.
+
+// ReceiveMessages returns how many of messages it has filled. That is fewer than all if the socket has become empty.
+func ReceiveMessages(descriptor int, messages []MessageHeader) int {
+	count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(descriptor),
+		uintptr(unsafe.Pointer(&messages[0])), uintptr(len(messages)), unix.MSG_DONTWAIT, 0, 0)
+	if errno != 0 { // An unconnected socket without IP_RECVERR fails only with EAGAIN.
+		return 0
+	}
+	return int(count)
+}
+
+// SendMessage fails with EAGAIN if the socket's buffer is full, where package net would wait.
+func SendMessage(descriptor int, data, control []byte, address *SocketAddress) error {
 	vector := unix.Iovec{Base: unsafe.SliceData(data)}
 	vector.SetLen(len(data))
 	header := unix.Msghdr{Name: &address[0], Namelen: uint32(len(address)), Iov: &vector, Iovlen: 1, Control: unsafe.SliceData(control)}
 	header.SetControllen(len(control))
-	result, _, errno := unix.RawSyscall(call, descriptor, uintptr(unsafe.Pointer(&header)), unix.MSG_DONTWAIT)
-	if errno != 0 {
-		return 0, 0, errno
+	if _, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, uintptr(descriptor), uintptr(unsafe.Pointer(&header)), unix.MSG_DONTWAIT); errno != 0 {
+		return errno
 	}
-	return int(result), int(header.Controllen), nil
+	return nil
+}
+
+// DetachDescriptor closes conn, and returns a duplicate of its descriptor. The runtime's poller does not watch that one, so
+// neither a received packet nor the completion of a sent one wakes a thread.
+func DetachDescriptor(conn *net.UDPConn) (descriptor int, err error) {
+	rawConn, err := conn.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	controlErr := rawConn.Control(func(original uintptr) { descriptor, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
+	if err := errors.Join(controlErr, err); err != nil {
+		return 0, fmt.Errorf("duplicate the socket of %s: %w", conn.LocalAddr(), err)
+	}
+	_ = conn.Close() // It fails only if conn is closed, and then so has Control.
+	return descriptor, nil
 }

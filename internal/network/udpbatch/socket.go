@@ -4,9 +4,6 @@ package udpbatch
 import (
 	"net"
 	"net/netip"
-	"slices"
-
-	"furrow.example/furrow/internal/network/pathmtu"
 )
 
 const (
@@ -23,25 +20,38 @@ type Packet struct {
 	Source netip.AddrPort
 }
 
-// Socket is the batched form of a net.PacketConn. It supports one reader and one writer at a time.
-type Socket interface {
-	// ReadPackets waits for at least one packet. The caller may use and modify the packets until its next call.
-	ReadPackets() ([]Packet, error)
+// Loop is the part of *eventloop.Loop that reads a Socket.
+type Loop interface {
+	Post(event func())
+	WatchDescriptor(descriptor int, onReadable func()) error
+}
+
+// Writer is the sending half of a Socket.
+type Writer interface {
 	// WriteSegments sends data as packets of segmentBytes each, of which the last may be shorter.
 	WriteSegments(data []byte, segmentBytes int, destination netip.AddrPort) error
 }
 
-// Adapt returns the most efficient Socket that conn supports.
-func Adapt(conn net.PacketConn) Socket {
+// Socket is the batched form of a net.PacketConn, for one event loop.
+type Socket interface {
+	Writer
+	// StartReading makes loop pass all received packets to handle, which may modify them but must not retain them.
+	StartReading(loop Loop, handle func([]Packet)) error
+	// Close must follow the end of the loop.
+	Close() error
+}
+
+// Adapt returns the most efficient Socket that conn supports. It takes ownership of conn, unless it fails.
+func Adapt(conn net.PacketConn) (Socket, error) {
 	switch conn := conn.(type) {
 	case Socket:
-		return conn
+		return conn, nil
 	case *net.UDPConn:
 		// Smaller buffers work, with more loss in bursts.
 		_, _ = conn.SetReadBuffer(socketBufferBytes), conn.SetWriteBuffer(socketBufferBytes)
 		return adaptUDP(conn)
 	default:
-		return &plainSocket{conn: conn}
+		return &plainSocket{PacketConn: conn}, nil
 	}
 }
 
@@ -54,34 +64,4 @@ func ConvertAddress(address net.Addr) netip.AddrPort {
 // UnmapAddress replaces an IPv4-mapped IPv6 address by the IPv4 address.
 func UnmapAddress(address netip.AddrPort) netip.AddrPort {
 	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
-}
-
-// plainSocket makes one call for each packet.
-type plainSocket struct {
-	conn    net.PacketConn
-	buffer  [pathmtu.Max]byte
-	packets [1]Packet
-}
-
-func (s *plainSocket) ReadPackets() ([]Packet, error) {
-	length, source, err := s.conn.ReadFrom(s.buffer[:])
-	if err != nil {
-		return nil, err
-	}
-	s.packets[0] = Packet{s.buffer[:length], ConvertAddress(source)}
-	return s.packets[:], nil
-}
-
-func (s *plainSocket) WriteSegments(data []byte, segmentBytes int, destination netip.AddrPort) error {
-	return writeEachSegment(s.conn, data, segmentBytes, destination)
-}
-
-func writeEachSegment(conn net.PacketConn, data []byte, segmentBytes int, destination netip.AddrPort) error {
-	address := net.UDPAddrFromAddrPort(destination)
-	for segment := range slices.Chunk(data, segmentBytes) {
-		if _, err := conn.WriteTo(segment, address); err != nil {
-			return err
-		}
-	}
-	return nil
 }

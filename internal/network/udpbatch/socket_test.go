@@ -1,24 +1,50 @@
 package udpbatch
 
 import (
-	"errors"
+	"context"
+	"fmt"
 	"net"
 	"net/netip"
-	"os"
-	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/platform/eventloop"
 )
 
-func openSocket(t *testing.T, address string) (net.PacketConn, Socket) {
+// openSocket returns a plainSocket if isPlain is set, as a system other than Linux does.
+func openSocket(t *testing.T, address string, isPlain bool) (socket Socket, port uint16) {
 	t.Helper()
 	conn, err := net.ListenPacket("udp", address)
 	if err != nil {
 		t.Skipf("this host cannot listen on %s: %v", address, err)
 	}
-	t.Cleanup(func() { _ = conn.Close() })
-	_ = conn.SetReadDeadline(time.Now().Add(time.Minute))
-	return conn, Adapt(conn)
+	if port = ConvertAddress(conn.LocalAddr()).Port(); isPlain {
+		conn = struct{ net.PacketConn }{conn}
+	}
+	socket, err = Adapt(conn)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, socket.Close()) })
+	return socket, port
+}
+
+// readPackets runs an event loop until socket has received count packets, and returns each with its source.
+func readPackets(t *testing.T, socket Socket, count int) (received []string) {
+	loop, err := eventloop.Open(time.Now)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, loop.Close()) })
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.NoError(t, socket.StartReading(loop, func(packets []Packet) {
+		for _, packet := range packets {
+			if received = append(received, fmt.Sprintf("%s from %s", packet.Data, packet.Source)); len(received) == count {
+				cancel()
+			}
+		}
+	}))
+	loop.Run(ctx)
+	return received
 }
 
 func TestSegmentsArriveWithTheirSource(t *testing.T) {
@@ -27,43 +53,25 @@ func TestSegmentsArriveWithTheirSource(t *testing.T) {
 		"IPv6":       {"[::1]:0", "::1"},
 		"dual stack": {":0", "127.0.0.1"},
 	} {
-		t.Run(name, func(t *testing.T) {
-			senderConn, sender := openSocket(t, test.listenAddress)
-			receiverConn, receiver := openSocket(t, test.listenAddress)
-			getAddress := func(conn net.PacketConn) netip.AddrPort {
-				return netip.AddrPortFrom(netip.MustParseAddr(test.ip), ConvertAddress(conn.LocalAddr()).Port())
-			}
-			if err := sender.WriteSegments([]byte("aaabbbc"), 3, getAddress(receiverConn)); err != nil {
-				t.Fatal(err)
-			}
-			expected := []string{"aaa", "bbb", "c"}
-			var received []string
-			for len(received) < len(expected) {
-				packets, err := receiver.ReadPackets()
-				if err != nil {
-					t.Fatal(err)
-				}
-				for _, packet := range packets {
-					if received = append(received, string(packet.Data)); packet.Source != getAddress(senderConn) {
-						t.Errorf("Source is %v, expected %v", packet.Source, getAddress(senderConn))
-					}
-				}
-			}
-			if !slices.Equal(received, expected) {
-				t.Errorf("received %q, expected %q", received, expected)
-			}
-		})
+		for _, isPlain := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " plain ", isPlain), func(t *testing.T) {
+				ip := netip.MustParseAddr(test.ip)
+				sender, senderPort := openSocket(t, test.listenAddress, isPlain)
+				receiver, receiverPort := openSocket(t, test.listenAddress, isPlain)
+				require.NoError(t, sender.WriteSegments([]byte("aaabbbc"), 3, netip.AddrPortFrom(ip, receiverPort)))
+				suffix := " from " + netip.AddrPortFrom(ip, senderPort).String()
+				require.Equal(t, []string{"aaa" + suffix, "bbb" + suffix, "c" + suffix}, readPackets(t, receiver, 3))
+			})
+		}
 	}
 }
 
-func TestReadEndsAtDeadlineAndAfterClose(t *testing.T) {
-	conn, socket := openSocket(t, "127.0.0.1:0")
-	_ = conn.SetReadDeadline(time.Now().Add(10 * time.Millisecond))
-	if _, err := socket.ReadPackets(); !errors.Is(err, os.ErrDeadlineExceeded) {
-		t.Errorf("ReadPackets returned %v, expected %v", err, os.ErrDeadlineExceeded)
+func TestBacklogBeyondOneEventIsReadWithoutAFurtherPacket(t *testing.T) {
+	const packetCount = 300
+	sender, _ := openSocket(t, "127.0.0.1:0", false)
+	receiver, port := openSocket(t, "127.0.0.1:0", false)
+	for range packetCount {
+		require.NoError(t, sender.WriteSegments([]byte("a"), 1, netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), port)))
 	}
-	_ = conn.Close()
-	if _, err := socket.ReadPackets(); !errors.Is(err, net.ErrClosed) {
-		t.Errorf("ReadPackets returned %v, expected %v", err, net.ErrClosed)
-	}
+	require.Len(t, readPackets(t, receiver, packetCount), packetCount)
 }

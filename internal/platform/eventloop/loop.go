@@ -41,6 +41,8 @@ type Loop struct {
 	posted []func()
 	// isWaiting means that the next Post must wake the poller.
 	isWaiting bool
+	// waitDeadline is when the loop should wake up, or noDeadline while it runs.
+	waitDeadline, maxWakeupDelay time.Duration
 }
 
 // New returns a loop whose calendar time comes from wallTime. It needs no Close, and can run in the virtual time of
@@ -57,7 +59,7 @@ func Open(wallTime func() time.Time) (*Loop, error) {
 }
 
 func newLoop(wallTime func() time.Time, poller poller) *Loop {
-	return &Loop{origin: time.Now(), wallTime: wallTime, poller: poller, stopped: make(chan struct{})}
+	return &Loop{origin: time.Now(), wallTime: wallTime, poller: poller, stopped: make(chan struct{}), waitDeadline: noDeadline}
 }
 
 // Close releases the descriptors of a loop that is not running.
@@ -124,11 +126,8 @@ func (l *Loop) Run(ctx context.Context) {
 	defer close(l.stopped)
 	defer context.AfterFunc(ctx, func() { l.Post(func() {}) })()
 	l.poller.run(func() (isDone bool) {
-		l.mutex.Lock()
-		l.isWaiting = false
-		l.mutex.Unlock()
-		for ctx.Err() == nil {
-			if l.runBatch() && l.prepareWait() {
+		for now := l.finishWait(); ctx.Err() == nil; now = l.Now() {
+			if l.runBatch(now) && l.prepareWait() {
 				return ctx.Err() != nil
 			}
 		}
@@ -138,10 +137,10 @@ func (l *Loop) Run(ctx context.Context) {
 
 // runBatch polls the descriptors once, and runs events until none is ready or maxBatchTime has passed. It reports whether
 // none is ready.
-func (l *Loop) runBatch() (isIdle bool) {
-	l.batchStartTime = l.Now()
+func (l *Loop) runBatch(now time.Duration) (isIdle bool) {
+	l.batchStartTime = now
 	l.poller.handleDescriptors()
-	for now := l.batchStartTime; !isIdle && now-l.batchStartTime < maxBatchTime; {
+	for !isIdle && now-l.batchStartTime < maxBatchTime {
 		l.mutex.Lock()
 		events := l.posted
 		l.posted = l.spareEvents
@@ -193,6 +192,25 @@ func (l *Loop) prepareWait() bool {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.isWaiting = len(l.posted) == 0
+	if l.isWaiting = len(l.posted) == 0; l.isWaiting {
+		l.waitDeadline = deadline
+	}
 	return l.isWaiting
+}
+
+func (l *Loop) finishWait() (now time.Duration) {
+	now = l.Now()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isWaiting, l.waitDeadline, l.maxWakeupDelay = false, noDeadline, max(l.maxWakeupDelay, now-l.waitDeadline)
+	return now
+}
+
+// TakeWakeupDelay returns the longest time since the last call for which an idle loop with an expired timer has waited for
+// a processor. Any goroutine may call it.
+func (l *Loop) TakeWakeupDelay() (delay time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	delay, l.maxWakeupDelay = max(l.maxWakeupDelay, l.Now()-l.waitDeadline), 0
+	return delay
 }

@@ -92,7 +92,7 @@ func newNetwork(owner *process) *network {
 		world:     owner.host.world,
 		process:   owner,
 		processor: processor{process: owner},
-		scheduler: scheduler{uplink: congestion.NewUplink()},
+		scheduler: scheduler{uplink: congestion.NewUplink(controllerTimeOrigin)},
 		handlers:  map[platform.Service]func(ident.Member, []byte){},
 		peers:     map[string]*peer{},
 	}
@@ -102,7 +102,7 @@ func (n *network) getPeer(name string) *peer {
 	found := n.peers[name]
 	if found == nil {
 		found = &peer{world: n.world, network: n, path: path{from: n.process.host, to: &Host{Name: name, world: n.world}}}
-		found.window = n.uplink.NewPath()
+		found.window = n.uplink.NewPath(controllerTimeOrigin)
 		n.peers[name] = found
 	}
 	if found.path.to.process == nil { // The host may be added after the first message to it.

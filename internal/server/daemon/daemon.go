@@ -100,6 +100,10 @@ func runIncarnation(ctx context.Context, config *Config, credentials *pki.Creden
 		d.watchFiles(ctx)
 		return nil
 	})
+	group.Go(func() error {
+		d.adjustProcessors(ctx)
+		return nil
+	})
 	group.Go(func() error { return d.Store.Run(ctx) })
 	group.Go(func() error {
 		return wal.RunUntilDamaged(func() error {
@@ -161,14 +165,9 @@ func (d *Daemon) startNode() (err error) {
 	random := rand.New(rand.NewChaCha8(seed))
 	self := ident.Member{Name: d.credentials.Name(), Disk: d.Store.Disk(), Incarnation: random.Uint64()}
 
-	d.Transport, err = transport.New(transport.Config{
-		Self: self, Credentials: d.credentials, Conn: d.sockets.node, Post: d.Loop.Post, Logger: config.Logger,
-		IsRevoked: d.readRevocation(), OnRevocationChange: d.storeRevocation,
-	})
-	if err != nil {
+	if err := d.startTransport(self, random); err != nil {
 		return err
 	}
-	d.resources = append(d.resources, d.Transport)
 
 	env := platform.Env{
 		Self: self, Clock: d.Loop, Network: d.Transport, Store: d.Store, Budget: platform.NewBudget(d.Loop, d.Transport),

@@ -24,7 +24,7 @@ func NewHandler(loop *eventloop.Loop, node *node.Node, store *wal.Store, network
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(
 		&nodeCollector{loop: loop, node: node, store: store},
-		transportCollector{network},
+		transportCollector{loop, network},
 		collectors.NewBuildInfoCollector(),
 		collectors.NewGoCollector(collectors.WithGoCollectorMemStatsMetricsDisabled()),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),

@@ -115,7 +115,7 @@ func (c *child) buildDaemonConfig() daemon.Config {
 			FS:           c.disk,
 			WallTime:     func() time.Time { return time.Now().Add(time.Duration(c.clockOffset.Load())).Round(0) },
 			OnStart: func(started *daemon.Daemon) {
-				c.meter.transport.Store(started.Transport)
+				c.meter.daemon.Store(started)
 				started.Loop.Post(func() { observeNode(started.Node, c.ring) })
 			},
 		},

@@ -26,8 +26,8 @@ func (r *Radio) ListenPacket(address string) (net.PacketConn, error) {
 		return nil, err
 	}
 	socket, err := newPolledSocket(conn.(*net.UDPConn))
-	if err := errors.Join(err, conn.Close()); err != nil {
-		return nil, fmt.Errorf("listen on %s: %w", address, err)
+	if err != nil {
+		return nil, fmt.Errorf("listen on %s: %w", address, errors.Join(err, conn.Close()))
 	}
 	return r.addPort(socket, socket.poll), nil
 }
@@ -41,18 +41,12 @@ type polledSocket struct {
 	closeMutex sync.RWMutex
 	descriptor int
 
-	messages                 [receiveBatchSize]messageHeader
+	messages                 [receiveBatchSize]udpbatch.MessageHeader
 	slots                    [receiveBatchSize]receiveSlot
 	nextIndex, receivedCount int
 }
 
-// messageHeader is the kernel's struct mmsghdr.
-type messageHeader struct {
-	unix.Msghdr
-	length uint32
-}
-
-// receiveSlot is the memory that one messageHeader points to.
+// receiveSlot is the memory that one udpbatch.MessageHeader points to.
 type receiveSlot struct {
 	source  udpbatch.SocketAddress
 	control struct {
@@ -62,22 +56,22 @@ type receiveSlot struct {
 	buffer [datagramBytes]byte
 }
 
-// newPolledSocket duplicates the descriptor of conn.
-func newPolledSocket(conn *net.UDPConn) (*polledSocket, error) {
-	rawConn, err := conn.SyscallConn()
-	if err = errors.Join(err, conn.SetReadBuffer(socketBufferBytes), conn.SetWriteBuffer(socketBufferBytes)); err != nil {
+// newPolledSocket takes over the descriptor of conn.
+func newPolledSocket(conn *net.UDPConn) (socket *polledSocket, err error) {
+	if err = errors.Join(conn.SetReadBuffer(socketBufferBytes), conn.SetWriteBuffer(socketBufferBytes)); err != nil {
 		return nil, err
 	}
-	socket := &polledSocket{localAddress: conn.LocalAddr(), isIPv6: udpbatch.ConvertAddress(conn.LocalAddr()).Addr().Is6()}
-	controlErr := rawConn.Control(func(descriptor uintptr) {
-		if err = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1); err == nil {
-			socket.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
-		}
-	})
+	socket = &polledSocket{localAddress: conn.LocalAddr(), isIPv6: udpbatch.ConvertAddress(conn.LocalAddr()).Addr().Is6()}
+	if socket.descriptor, err = udpbatch.DetachDescriptor(conn); err != nil {
+		return nil, err
+	}
+	if err = unix.SetsockoptInt(socket.descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1); err != nil {
+		return nil, errors.Join(err, socket.Close())
+	}
 	for index := range socket.slots {
 		socket.resetSlot(index)
 	}
-	return socket, errors.Join(controlErr, err)
+	return socket, nil
 }
 
 func (s *polledSocket) resetSlot(index int) {
@@ -95,7 +89,7 @@ func (s *polledSocket) poll() (udpbatch.Packet, time.Time) {
 		return udpbatch.Packet{}, time.Time{}
 	}
 	slot := &s.slots[s.nextIndex]
-	received := udpbatch.Packet{Data: slot.buffer[:s.messages[s.nextIndex].length], Source: slot.source.Decode()}
+	received := udpbatch.Packet{Data: slot.buffer[:s.messages[s.nextIndex].Length], Source: slot.source.Decode()}
 	s.resetSlot(s.nextIndex)
 	s.nextIndex++
 	return received, time.Unix(slot.control.timestamp.Unix())
@@ -109,11 +103,7 @@ func (s *polledSocket) receiveBatch() bool {
 	if wasPartial {
 		return false
 	}
-	count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s.descriptor),
-		uintptr(unsafe.Pointer(&s.messages[0])), receiveBatchSize, unix.MSG_DONTWAIT, 0, 0)
-	if errno == 0 {
-		s.receivedCount = int(count)
-	}
+	s.receivedCount = udpbatch.ReceiveMessages(s.descriptor, s.messages[:])
 	return s.receivedCount > 0
 }
 
@@ -124,10 +114,9 @@ func (s *polledSocket) WriteTo(data []byte, address net.Addr) (int, error) {
 		return 0, net.ErrClosed
 	}
 	destination := udpbatch.EncodeSocketAddress(udpbatch.ConvertAddress(address), s.isIPv6)
-	_, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(s.descriptor), uintptr(unsafe.Pointer(&data[0])),
-		uintptr(len(data)), unix.MSG_DONTWAIT, uintptr(unsafe.Pointer(&destination)), uintptr(len(destination)))
-	if errno != 0 && errno != unix.EAGAIN { // A full send buffer loses the packet.
-		return 0, os.NewSyscallError("sendto", errno)
+	// A full send buffer loses the packet.
+	if err := udpbatch.SendMessage(s.descriptor, data, nil, &destination); err != nil && !errors.Is(err, unix.EAGAIN) {
+		return 0, os.NewSyscallError("sendmsg", err)
 	}
 	return len(data), nil
 }

@@ -23,7 +23,9 @@ type receiveQueue struct {
 	err           error
 	// lastSource saves an allocation for each further packet of a burst.
 	lastSource *net.UDPAddr
-	// borrowed holds the memory of batch, the last result of ReadPackets.
+	// notify, if set, runs when the queue stops being empty.
+	notify func()
+	// These are reused for each batch of the event loop.
 	borrowed []*packet
 	batch    []udpbatch.Packet
 }
@@ -41,7 +43,9 @@ func (q *receiveQueue) offer(p *packet) bool {
 	if q.err != nil || len(q.packets) >= maxUnreadPackets {
 		return false
 	}
-	q.packets = append(q.packets, p)
+	if q.packets = append(q.packets, p); len(q.packets) == 1 && q.notify != nil {
+		q.notify()
+	}
 	q.changed.Signal()
 	return true
 }
@@ -82,23 +86,29 @@ func (q *receiveQueue) ReadFrom(buffer []byte) (int, net.Addr, error) {
 	return copy(buffer, next.payload()), q.lastSource, nil
 }
 
-// ReadPackets implements udpbatch.Socket.
-func (q *receiveQueue) ReadPackets() ([]udpbatch.Packet, error) {
+// StartReading implements udpbatch.Socket.
+func (q *receiveQueue) StartReading(loop udpbatch.Loop, handle func([]udpbatch.Packet)) error {
+	handleQueued := func() { q.handleBatch(handle) }
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if err := q.waitForPacket(); err != nil {
-		return nil, err
+	q.notify = func() { loop.Post(handleQueued) }
+	q.notify()
+	return nil
+}
+
+func (q *receiveQueue) handleBatch(handle func([]udpbatch.Packet)) {
+	q.mutex.Lock()
+	q.borrowed, q.packets, q.batch = q.packets, q.borrowed[:0], q.batch[:0]
+	q.mutex.Unlock()
+	for _, p := range q.borrowed {
+		q.batch = append(q.batch, udpbatch.Packet{Data: p.payload(), Source: p.source})
 	}
+	handle(q.batch)
 	for _, p := range q.borrowed {
 		p.release()
 	}
 	clear(q.borrowed)
 	clear(q.batch)
-	q.borrowed, q.packets, q.batch = q.packets, q.borrowed[:0], q.batch[:0]
-	for _, p := range q.borrowed {
-		q.batch = append(q.batch, udpbatch.Packet{Data: p.payload(), Source: p.source})
-	}
-	return q.batch, nil
 }
 
 func (q *receiveQueue) SetReadDeadline(deadline time.Time) error {

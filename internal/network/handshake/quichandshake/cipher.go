@@ -1,4 +1,4 @@
-package transport
+package quichandshake
 
 import (
 	"crypto/aes"
@@ -6,9 +6,13 @@ import (
 	"crypto/tls"
 
 	"golang.org/x/crypto/chacha20poly1305"
+
+	"furrow.example/furrow/internal/network/handshake"
 )
 
-// cipherSuite seals the packets of a session. Each has a 12-byte nonce and a tag of tagBytes.
+const sessionExporterLabel = "EXPORTER-furrow-datagram-v1"
+
+// cipherSuite seals the packets of a session. Each has handshake.NonceBytes and handshake.TagBytes.
 type cipherSuite struct {
 	keyBytes int
 	newAEAD  func(key []byte) (cipher.AEAD, error)
@@ -27,8 +31,20 @@ func selectCipherSuite(state tls.ConnectionState) cipherSuite {
 	return aesSuite
 }
 
-// computeSecretBytes returns the size of a session id and two keys.
-func (s cipherSuite) computeSecretBytes() int { return len(sessionID{}) + 2*s.keyBytes }
+// exportKeys derives the id and the ciphers of session from a TLS connection: one key for each direction.
+func exportKeys(session *handshake.Session, state tls.ConnectionState, isDialer bool) error {
+	suite := selectCipherSuite(state)
+	secret, err := state.ExportKeyingMaterial(sessionExporterLabel, nil, len(session.ID)+2*suite.keyBytes)
+	if err != nil {
+		return err
+	}
+	keys := secret[copy(session.ID[:], secret):]
+	session.Sealer, session.Opener = suite.newCipher(keys[:suite.keyBytes]), suite.newCipher(keys[suite.keyBytes:])
+	if !isDialer {
+		session.Sealer, session.Opener = session.Opener, session.Sealer
+	}
+	return nil
+}
 
 func (s cipherSuite) newCipher(key []byte) cipher.AEAD {
 	aead, err := s.newAEAD(key)
