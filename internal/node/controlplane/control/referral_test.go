@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/internal/node/controlplane/control/controlpb"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/platform/sim"
 )
 
@@ -59,4 +60,14 @@ func TestCycleOfParentsIsNotConnected(t *testing.T) {
 	c.waitUntil(5*time.Second, "the cycle is detached", func() bool { return !first.IsConnected() && !second.IsConnected() })
 	c.RunFor(10 * time.Second)
 	require.False(t, first.IsConnected() || second.IsConnected())
+}
+
+func TestReplacedVoterStaysConnected(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 4, 3)
+	replaced := c.services["n2"]
+	replaced.Watch(func(controlstate.Change) { require.True(t, replaced.IsConnected()) })
+	c.setVoters("n0", "n1", "n3")
+	c.waitForConvergence()
+	require.False(t, replaced.IsVoter())
 }

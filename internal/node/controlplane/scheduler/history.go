@@ -17,9 +17,10 @@ const (
 // membershipHistory holds when this node saw the membership change. The control state has no timestamps, because
 // clocks differ. A node that starts sees every member as new, which only postpones removals and rebalancing.
 type membershipHistory struct {
-	clock platform.Clock
-	state *controlstate.State
-	nodes map[string]nodeHistory
+	clock  platform.Clock
+	state  *controlstate.State
+	nodes  map[string]nodeHistory
+	leaves *leaveRates
 
 	changedAt time.Duration
 	// failedAt is when a node last went down or restarted, if hasFailure is set.
@@ -38,10 +39,13 @@ type nodeHistory struct {
 }
 
 func newMembershipHistory(clock platform.Clock, state *controlstate.State) *membershipHistory {
-	history := &membershipHistory{clock: clock, state: state, nodes: map[string]nodeHistory{}, changedAt: clock.Now()}
+	history := &membershipHistory{clock: clock, state: state, nodes: map[string]nodeHistory{}, leaves: newLeaveRates(), changedAt: clock.Now()}
 	for _, node := range state.Nodes() {
 		history.nodes[node.Member.Name] = nodeHistory{
 			joinCount: node.JoinCount, isDown: node.Status == controlstate.NodeDown, since: clock.Now(), predatesStart: true,
+		}
+		if node.Status != controlstate.NodeDown {
+			history.leaves.recordJoin(node)
 		}
 	}
 	return history
@@ -51,6 +55,7 @@ func (h *membershipHistory) recordChange(name string) {
 	node, found := h.state.Node(name)
 	if !found {
 		delete(h.nodes, name)
+		h.leaves.recordLeave(name)
 		return
 	}
 	now, isDown := h.clock.Now(), node.Status == controlstate.NodeDown
@@ -61,6 +66,11 @@ func (h *membershipHistory) recordChange(name string) {
 	}
 	if isKnown && !entry.isDown {
 		h.failedAt, h.hasFailure = now, true
+	}
+	if isDown {
+		h.leaves.recordLeave(name)
+	} else {
+		h.leaves.recordJoin(node)
 	}
 	if hasRejoined {
 		entry.penaltyUntil = min(max(now, entry.penaltyUntil)+rejoinPenalty, now+maxRejoinPenalty)

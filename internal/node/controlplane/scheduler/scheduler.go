@@ -165,9 +165,7 @@ func (s *Scheduler) handleChange(change controlstate.Change) {
 	if !slices.Contains(state.Voters(), s.view.env.Self) {
 		return
 	}
-	if change.Voters || len(change.Nodes) > 0 {
-		s.voters.scheduleReview()
-	}
+	s.voters.handleChange(change)
 	for _, name := range change.Nodes {
 		s.scheduleNode(name)
 		if node, found := state.Node(name); found && node.Status == controlstate.NodeUp {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/detector"
 	"furrow.example/furrow/internal/platform"
 )
@@ -13,6 +14,8 @@ const (
 	// voterReviewDelay lets the joins of nodes that start together share one reconfiguration.
 	voterReviewDelay    = 100 * time.Millisecond
 	voterReviewInterval = 5 * time.Second
+	// minLargeClusterSize is several times the nodes that need maxVoterCount.
+	minLargeClusterSize = 200
 	// backoffsPerReconfiguration is the number of backoffs within which a reconfiguration normally completes.
 	backoffsPerReconfiguration = 4
 	// maxDeferral bounds how long failovers postpone a reconfiguration.
@@ -33,6 +36,9 @@ type voterKeeper struct {
 	// The voters of lower rank have had their turns since waitStartedAt. A deadline would keep the backoff of one moment.
 	waitStartedAt time.Duration
 	nextAttemptAt time.Duration
+	// The configuration has had the members voters since votersChangedAt.
+	voters          []ident.Member
+	votersChangedAt time.Duration
 }
 
 func newVoterKeeper(shared *view, proposer *proposer) *voterKeeper {
@@ -44,7 +50,22 @@ func newVoterKeeper(shared *view, proposer *proposer) *voterKeeper {
 
 func (k *voterKeeper) scheduleReview() { k.alarm.FireWithin(voterReviewDelay) }
 
+// handleChange leaves the learners of a large cluster to the periodic review: a review visits every node, and their changes
+// alter neither the number of voters nor the standing of one.
+func (k *voterKeeper) handleChange(change controlstate.Change) {
+	isVoter := func(name string) bool {
+		return slices.ContainsFunc(k.state.Voters(), func(voter ident.Member) bool { return voter.Name == name })
+	}
+	isLarge := len(k.state.Voters()) == maxVoterCount && k.state.CountNodes() >= minLargeClusterSize
+	if change.Voters || len(change.Nodes) > 0 && !isLarge || slices.ContainsFunc(change.Nodes, isVoter) {
+		k.scheduleReview()
+	}
+}
+
 func (k *voterKeeper) reviewVoters() {
+	if !slices.Equal(k.voters, k.state.Voters()) {
+		k.voters, k.votersChangedAt = k.state.Voters(), k.env.Clock.Now()
+	}
 	if !slices.Contains(k.state.Voters(), k.env.Self) {
 		return
 	}
@@ -76,8 +97,13 @@ func (k *voterKeeper) reviewVoters() {
 }
 
 func (k *voterKeeper) findNewVoters() (voters []ident.Member, isChanged bool) {
-	voters = chooseVoters(k.state, k.getCondition, k.history.estimateUptime)
-	return voters, !slices.Equal(voters, slices.SortedFunc(slices.Values(k.state.Voters()), ident.Member.Compare))
+	// Every node needs a handshake with a new voter.
+	quietTime := max(minVoterUptime, time.Duration(k.state.CountNodes())*platform.HandshakeSpacing/2)
+	voters = chooseVoters(k.state, voterEvidence{
+		getCondition: k.getCondition, getUptime: k.history.estimateUptime,
+		rateNode: k.history.leaves.rateNode, mayReplaceVolatile: k.env.Clock.Now()-k.votersChangedAt >= quietTime,
+	})
+	return voters, !areCurrentVoters(k.state, voters)
 }
 
 // shouldDefer reports whether the quorum would survive the loss of another voter, and there is a reason to wait:

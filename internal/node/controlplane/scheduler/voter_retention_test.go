@@ -24,7 +24,7 @@ func newZonedState(zones string) (state *controlstate.State, members []ident.Mem
 
 func applyChosenVoters(state *controlstate.State, conditions map[string]placement.Condition) []ident.Member {
 	getCondition := func(name string) placement.Condition { return conditions[name] }
-	state.Reconfigure(chooseVoters(state, getCondition, func(string) time.Duration { return minVoterUptime }))
+	state.Reconfigure(chooseVoters(state, voterEvidence{getCondition: getCondition, getUptime: func(string) time.Duration { return minVoterUptime }}))
 	return state.Voters()
 }
 

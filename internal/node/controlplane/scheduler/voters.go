@@ -90,7 +90,8 @@ const (
 	tierProven
 	tierRecentlyJoined
 	tierUnreliable
-	// tierZoneMajority would give its zone the majority.
+	// tierCellMajority would give its measured cell the majority, and tierZoneMajority its zone.
+	tierCellMajority
 	tierZoneMajority
 	tierDegraded
 	tierDraining
@@ -103,9 +104,11 @@ const (
 )
 
 type voterCandidate struct {
-	member ident.Member
-	zone   string
-	tier   voterTier
+	member     ident.Member
+	zone, cell string
+	tier       voterTier
+	isVoter    bool
+	volatility volatility
 	// seniority is the uptime, plus seniorityMargin for a current voter.
 	seniority time.Duration
 }
@@ -130,37 +133,80 @@ func chooseVoterCount(state *controlstate.State, candidates []voterCandidate) (c
 	return fitVotersToZones(nodes, count)
 }
 
-// chooseVoters returns the voters that the cluster should have, sorted. It prefers labeled nodes, then a spread over
-// zones, then long uptimes. Applied to its own result, it returns that result.
-func chooseVoters(state *controlstate.State, getCondition func(string) placement.Condition, getUptime func(string) time.Duration) []ident.Member {
-	candidates := listVoterCandidates(state, getCondition, getUptime)
+// voterEvidence is what one voter knows about the candidates beyond the control state.
+type voterEvidence struct {
+	getCondition func(name string) placement.Condition
+	getUptime    func(name string) time.Duration
+	// rateNode may be nil.
+	rateNode func(*controlstate.Node) volatility
+	// mayReplaceVolatile permits the replacement of one working voter by a node of a kind that leaves less often.
+	mayReplaceVolatile bool
+}
+
+// chooseVoters returns the voters that the cluster should have, sorted. It prefers labeled nodes, then a spread over zones, then
+// the kinds of nodes that leave least often, then long uptimes. Applied to its own result without mayReplaceVolatile, it returns that result.
+func chooseVoters(state *controlstate.State, evidence voterEvidence) []ident.Member {
+	candidates := listVoterCandidates(state, evidence)
 	count, zoneLimit := chooseVoterCount(state, candidates)
+	leastVolatility := volatilityHigh
+	for _, candidate := range candidates {
+		leastVolatility = min(leastVolatility, candidate.volatility)
+	}
+	var volatileVoters []voterCandidate
+	for index, candidate := range candidates {
+		if candidate.isVoter && candidate.volatility > leastVolatility {
+			volatileVoters, candidates[index].volatility = append(volatileVoters, candidate), leastVolatility
+		}
+	}
+	voters := selectVoters(state, candidates, count, zoneLimit)
+	if evidence.mayReplaceVolatile && areCurrentVoters(state, voters) && len(volatileVoters) > 0 {
+		// The epoch changes with every barrier, so a voter without a replacement does not block the others for long.
+		replaced := volatileVoters[state.ConfigEpoch()%uint64(len(volatileVoters))]
+		candidates[slices.IndexFunc(candidates, func(candidate voterCandidate) bool { return candidate.member == replaced.member })] = replaced
+		return selectVoters(state, candidates, count, zoneLimit)
+	}
+	return voters
+}
+
+// areCurrentVoters reports whether voters, which are sorted, are those of state.
+func areCurrentVoters(state *controlstate.State, voters []ident.Member) bool {
+	return slices.Equal(voters, slices.SortedFunc(slices.Values(state.Voters()), ident.Member.Compare))
+}
+
+// selectVoters returns the best count of candidates, sorted.
+func selectVoters(state *controlstate.State, candidates []voterCandidate, count, zoneLimit int) (voters []ident.Member) {
 	key := rendezvous.NewKey("voters", "")
-	var voters []ident.Member
-	zoneCounts := map[string]int{}
+	zoneCounts, cellCounts := map[string]int{}, placement.NewCellCounts(state)
 	// Preferred nodes of two zones are a majority within zoneLimit, if they can be one at all.
 	limitsPreferred := countPreferredZones(candidates) > 1
-	computeTier := func(candidate voterCandidate) voterTier {
+	computeTier := func(candidate *voterCandidate, zoneCount int) voterTier {
 		switch {
 		case candidate.tier == tierDraining && len(voters) >= minVoterCount:
 			return tierSurplusDraining
-		case (candidate.tier != tierPreferred || limitsPreferred) && zoneCounts[candidate.zone] >= zoneLimit:
+		case candidate.tier == tierPreferred && !limitsPreferred:
+		case zoneCount >= zoneLimit:
 			return max(candidate.tier, tierZoneMajority)
+		case cellCounts.CountMembers(candidate.cell) >= max(1, count/2):
+			return max(candidate.tier, tierCellMajority)
 		}
 		return candidate.tier
 	}
-	for len(voters) < count && len(candidates) > 0 {
-		best := slices.MinFunc(candidates, func(a, b voterCandidate) int {
-			return cmp.Or(
-				cmp.Compare(computeTier(a), computeTier(b)),
-				cmp.Compare(zoneCounts[a.zone], zoneCounts[b.zone]),
-				cmp.Compare(b.seniority, a.seniority),
-				cmp.Compare(key.Score(a.member.Name), key.Score(b.member.Name)),
-			)
-		})
-		voters = append(voters, best.member)
+	for candidates = slices.Clone(candidates); len(voters) < count && len(candidates) > 0; {
+		bestIndex, bestTier, bestZoneCount := -1, voterTier(0), 0
+		for index := range candidates {
+			candidate, best := &candidates[index], &candidates[max(0, bestIndex)]
+			zoneCount := zoneCounts[candidate.zone]
+			tier := computeTier(candidate, zoneCount)
+			order := cmp.Or(cmp.Compare(tier, bestTier), cmp.Compare(zoneCount, bestZoneCount),
+				cmp.Compare(candidate.volatility, best.volatility), cmp.Compare(best.seniority, candidate.seniority))
+			if bestIndex < 0 || order < 0 || order == 0 && key.Score(candidate.member.Name) < key.Score(best.member.Name) {
+				bestIndex, bestTier, bestZoneCount = index, tier, zoneCount
+			}
+		}
+		best := candidates[bestIndex]
+		voters, candidates = append(voters, best.member), slices.Delete(candidates, bestIndex, bestIndex+1)
 		zoneCounts[best.zone]++
-		candidates = slices.DeleteFunc(candidates, func(candidate voterCandidate) bool { return candidate.member == best.member })
+		cellCounts.AddMember(best.cell)
 	}
 	slices.SortFunc(voters, ident.Member.Compare)
 	return voters
@@ -176,12 +222,15 @@ func countPreferredZones(candidates []voterCandidate) int {
 	return len(zones)
 }
 
-func listVoterCandidates(state *controlstate.State, getCondition func(string) placement.Condition, getUptime func(string) time.Duration) []voterCandidate {
-	var candidates []voterCandidate
+func listVoterCandidates(state *controlstate.State, evidence voterEvidence) []voterCandidate {
+	candidates, getCondition := make([]voterCandidate, 0, state.CountNodes()), evidence.getCondition
 	for _, node := range state.Nodes() {
 		name := node.Member.Name
-		candidate := voterCandidate{member: node.Member, zone: node.Zone, seniority: getUptime(name)}
 		isVoter := slices.Contains(state.Voters(), node.Member)
+		candidate := voterCandidate{member: node.Member, zone: node.Zone, cell: node.GetCell(), isVoter: isVoter, seniority: evidence.getUptime(name)}
+		if evidence.rateNode != nil {
+			candidate.volatility = evidence.rateNode(node)
+		}
 		if isVoter {
 			candidate.seniority += seniorityMargin
 		}

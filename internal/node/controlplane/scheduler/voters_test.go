@@ -2,6 +2,8 @@ package scheduler
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -43,11 +45,11 @@ func TestChooseVotersAcceptsItsOwnResult(t *testing.T) {
 		}
 		state.Reconfigure(members[:CountVoters(rapid.IntRange(1, len(members)).Draw(t, "previousNodeCount"))])
 		getCondition := func(string) placement.Condition { return placement.Stable }
-		voters := chooseVoters(state, getCondition, func(name string) time.Duration { return uptimes[name] })
+		voters := chooseVoters(state, voterEvidence{getCondition: getCondition, getUptime: func(name string) time.Duration { return uptimes[name] }})
 		require.Contains(t, []int{1, 3, 4, 5, 7, 9, 11, 13, 15}, len(voters))
 		state.Reconfigure(voters)
-		require.Equal(t, voters, chooseVoters(state, getCondition, func(name string) time.Duration { return uptimes[name] }))
-		require.Equal(t, voters, chooseVoters(state, getCondition, func(string) time.Duration { return 0 }))
+		require.Equal(t, voters, chooseVoters(state, voterEvidence{getCondition: getCondition, getUptime: func(name string) time.Duration { return uptimes[name] }}))
+		require.Equal(t, voters, chooseVoters(state, voterEvidence{getCondition: getCondition, getUptime: func(string) time.Duration { return 0 }}))
 	})
 }
 
@@ -96,9 +98,9 @@ func TestFailedNodeDoesNotReplaceAbsentVoter(t *testing.T) {
 	conditions := map[string]placement.Condition{"n4": placement.Failed}
 	getCondition := func(name string) placement.Condition { return conditions[name] }
 	getUptime := func(string) time.Duration { return minVoterUptime }
-	require.Equal(t, members[:3], chooseVoters(state, getCondition, getUptime))
+	require.Equal(t, members[:3], chooseVoters(state, voterEvidence{getCondition: getCondition, getUptime: getUptime}))
 	conditions["n4"] = placement.Flapping
-	require.Contains(t, chooseVoters(state, getCondition, getUptime), members[3])
+	require.Contains(t, chooseVoters(state, voterEvidence{getCondition: getCondition, getUptime: getUptime}), members[3])
 }
 
 func TestLabeledNodesBecomeVoters(t *testing.T) {
@@ -136,7 +138,83 @@ func TestNodeThatOutlastsAShutdownBecomesAVoter(t *testing.T) {
 
 	getCondition := func(string) placement.Condition { return placement.Stable }
 	world.RunFor(seniorityMargin / 2)
-	require.Equal(t, state.Voters(), chooseVoters(state, getCondition, history.estimateUptime))
+	require.Equal(t, state.Voters(), chooseVoters(state, voterEvidence{getCondition: getCondition, getUptime: history.estimateUptime}))
 	world.RunFor(seniorityMargin)
-	require.Contains(t, chooseVoters(state, getCondition, history.estimateUptime), survivor)
+	require.Contains(t, chooseVoters(state, voterEvidence{getCondition: getCondition, getUptime: history.estimateUptime}), survivor)
+}
+
+// drawLeaves restarts random nodes of history, each class at its weight.
+func drawLeaves(state *controlstate.State, history *membershipHistory, count int, weights map[string]float64) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for count > 0 {
+		if node := *state.Nodes()[random.IntN(state.CountNodes())]; random.Float64() < weights[node.Labels["class"]] && !slices.Contains(state.Voters(), node.Member) {
+			node.Member.Incarnation, node.JoinCount = node.Member.Incarnation+1, 0
+			state.Apply(controlstate.Join{Node: node})
+			history.recordChange(node.Member.Name)
+			count--
+		}
+	}
+}
+
+func TestVotersMoveOneByOneToTheClassThatLeavesLeast(t *testing.T) {
+	t.Parallel()
+	for mastWeight, expectedMastCount := range map[float64]int{0.3: maxVoterCount, 1: 0} {
+		state, world := controlstate.NewState(), sim.NewWorld(1)
+		var drones []ident.Member
+		for index := range 600 {
+			node := controlstate.Node{Member: ident.Member{Name: fmt.Sprint("n", index), Incarnation: 1}, Zone: fmt.Sprint(index % 15)}
+			node.Labels = map[string]string{"class": []string{"drone", "tractor", "mast"}[index/200], "serial": node.Member.Name}
+			state.Apply(controlstate.Join{Node: node})
+			drones = append(drones, node.Member)
+		}
+		state.Reconfigure(drones[:maxVoterCount])
+		var history *membershipHistory
+		world.AddHost("n0", func(env platform.Env) { history = newMembershipHistory(env.Clock, state) }).Start()
+		drawLeaves(state, history, 300, map[string]float64{"drone": 1, "tractor": 1, "mast": mastWeight})
+		evidence := voterEvidence{
+			getCondition: func(string) placement.Condition { return placement.Stable },
+			getUptime:    func(string) time.Duration { return time.Minute }, rateNode: history.leaves.rateNode,
+		}
+		require.True(t, areCurrentVoters(state, chooseVoters(state, evidence)))
+
+		evidence.mayReplaceVolatile = true
+		for range maxVoterCount {
+			voters := chooseVoters(state, evidence)
+			added := slices.DeleteFunc(slices.Clone(voters), func(voter ident.Member) bool { return slices.Contains(state.Voters(), voter) })
+			require.LessOrEqual(t, len(added), 1)
+			state.Reconfigure(voters)
+		}
+		masts := slices.DeleteFunc(slices.Clone(state.Voters()), func(voter ident.Member) bool {
+			node, _ := state.Node(voter.Name)
+			return node.Labels["class"] != "mast"
+		})
+		require.Len(t, masts, expectedMastCount)
+		require.True(t, areCurrentVoters(state, chooseVoters(state, evidence)))
+	}
+}
+
+func TestNoMeasuredCellHasMostVoters(t *testing.T) {
+	t.Parallel()
+	state := controlstate.NewState()
+	var members []ident.Member
+	for index := range 60 {
+		members = append(members, ident.Member{Name: fmt.Sprint("n", index), Incarnation: 1})
+		state.Apply(controlstate.Join{Node: controlstate.Node{Member: members[index], Zone: fmt.Sprint("z", index%3)}})
+	}
+	state.Reconfigure(members[:maxVoterCount])
+	for _, voter := range state.Voters() {
+		state.Apply(controlstate.SetCell{Member: voter, Cell: "z0"})
+	}
+	for _, cell := range []string{"z0", "z1"} {
+		distances := []controlstate.Distance{{Cell: "z2", RoundTrip: 50 * time.Millisecond}}
+		state.Apply(controlstate.SetSurvey{Survey: controlstate.Survey{Cell: cell, LocalRoundTrip: time.Millisecond, Distances: distances}})
+	}
+	voters := chooseVoters(state, voterEvidence{
+		getCondition: func(string) placement.Condition { return placement.Stable }, getUptime: func(string) time.Duration { return time.Minute },
+	})
+	inFirstCell := slices.DeleteFunc(voters, func(voter ident.Member) bool {
+		node, _ := state.Node(voter.Name)
+		return node.GetCell() != "z0"
+	})
+	require.Len(t, inFirstCell, maxVoterCount/2)
 }
