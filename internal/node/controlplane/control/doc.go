@@ -10,6 +10,7 @@
 // Each part is a small state machine in its own file:
 //
 //   - requester retries a request until the local view has executed it, and decides which error is truthful.
+//     For a submission, it also checks the quorum and counts the durable copies.
 //   - batcher combines requests into consensus commands; pusher sends assignments straight to their new owners.
 //   - uplink keeps a parent in the tree, or searches for one; addressBook tells the network where nodes listen.
 //   - referrer sends the nodes that search for a parent on to this node's children, when too many arrive together.

@@ -11,8 +11,19 @@ import (
 	"furrow.example/furrow/internal/platform"
 )
 
-// minProbeInterval leaves time for the receiver's fsync.
-const minProbeInterval = 30 * time.Millisecond
+const (
+	// minProbeInterval leaves time for the receiver's fsync.
+	minProbeInterval = 30 * time.Millisecond
+	// Beyond maxHeldProbeCount, a probe is answered only when it is repeated.
+	maxHeldProbeCount = 256
+)
+
+// heldProbe asks about a request that the view has not executed yet. Its sender repeats it before deadline.
+type heldProbe struct {
+	sender   string
+	probe    *controlpb.Probe
+	deadline time.Duration
+}
 
 // survey probes targets until requiredCount of them have replied or deadline has passed.
 type survey struct {
@@ -44,8 +55,9 @@ type surveyReply struct {
 // prober runs surveys and answers those of other nodes.
 type prober struct {
 	local
-	addresses *addressBook
-	surveys   map[uint64]*survey
+	addresses  *addressBook
+	surveys    map[uint64]*survey
+	heldProbes []heldProbe
 	// founder is the only node that this one permits to bootstrap until founderDeadline.
 	founder         string
 	founderDeadline time.Duration
@@ -83,6 +95,10 @@ func (p *prober) advanceSurvey(s *survey) {
 
 func (p *prober) handleProbe(from string, probe *controlpb.Probe) {
 	if id := probe.GetRequestId(); id != 0 && !p.state.HasExecuted(id) {
+		isRepetition := func(held heldProbe) bool { return held.probe.GetId() == probe.GetId() }
+		if p.heldProbes = slices.DeleteFunc(p.heldProbes, isRepetition); len(p.heldProbes) < maxHeldProbeCount {
+			p.heldProbes = append(p.heldProbes, heldProbe{from, probe, p.env.Clock.Now() + 2*p.getReplyTimeout()})
+		}
 		return
 	}
 	reply := &controlpb.ProbeReply{Id: probe.GetId(), Target: probe.GetTarget(), Position: p.view.Position().Encode()}
@@ -91,6 +107,17 @@ func (p *prober) handleProbe(from string, probe *controlpb.Probe) {
 	}
 	p.env.Store.Sync(func() {
 		p.sendUrgent(from, &controlpb.Envelope{Body: &controlpb.Envelope_ProbeReply{ProbeReply: reply}})
+	})
+}
+
+// answerHeldProbes must follow each change of the view.
+func (p *prober) answerHeldProbes() {
+	p.heldProbes = slices.DeleteFunc(p.heldProbes, func(held heldProbe) bool {
+		hasExecuted := p.state.HasExecuted(held.probe.GetRequestId())
+		if hasExecuted {
+			p.handleProbe(held.sender, held.probe)
+		}
+		return hasExecuted || p.env.Clock.Now() >= held.deadline
 	})
 }
 

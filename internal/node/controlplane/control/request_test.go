@@ -200,3 +200,23 @@ func TestSubmissionsWithoutAnIDDoNotEvictThoseOfUsers(t *testing.T) {
 	c.setVoters("n0", "n1", "n2")
 	require.True(t, c.services["n0"].state.HasExecuted(1))
 }
+
+func TestConcurrentSubmissionsOverlapTheirRoundTrips(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 6, 5)
+	var latencies []time.Duration
+	for id := range uint64(50) {
+		startTime := c.Now()
+		c.services["n5"].Submit(id+1, []controlstate.Operation{newCreation(ident.PipelineID(id + 1))}, requestTimeout, func(results []error, err error) {
+			c.requireSuccess(&outcome{results: results, err: err})
+			latencies = append(latencies, c.Now()-startTime)
+		})
+		c.RunFor(20 * time.Millisecond)
+	}
+	c.RunFor(time.Second)
+	require.Len(t, latencies, 50)
+	// The check, the forward with the confirmations, and the commit take a round trip and an fsync each.
+	roundTime := 2*c.Link.Delay + c.Host("n0").SyncDelay
+	require.Less(t, latencies[0], 4*roundTime)
+	require.Less(t, latencies[49], 3*roundTime)
+}
