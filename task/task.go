@@ -67,6 +67,8 @@ type Context interface {
 	Epoch() uint64
 	// IsReplay reports whether the step has been logged before, so that its outputs are discarded.
 	IsReplay() bool
+	// BatchResult returns what Batched.Compute has returned for the message, or nil for a timer and in a task that is not Batched.
+	BatchResult() []byte
 	// OnCommit runs callback after the step has committed, between two later steps and in the order of the calls. It runs
 	// at most once: not in replay, and not if the instance ends first. It must not use the Context or the task's state.
 	// An error restarts the instance.

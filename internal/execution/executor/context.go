@@ -20,9 +20,10 @@ type stepContext struct {
 	// redactor applies to the errors that Record logs.
 	redactor *redact.Redactor
 	// mutex lets the goroutines of a handler emit outputs, change timers and access entries concurrently.
-	mutex     sync.Mutex
-	result    Result
-	callbacks []func() error
+	mutex       sync.Mutex
+	result      Result
+	callbacks   []func() error
+	batchResult []byte
 	// effectCount and effectBytes include the effects that result lacks if isTruncated.
 	effectCount uint64
 	effectBytes int64
@@ -89,9 +90,10 @@ func (c *stepContext) OnCommit(callback func() error) {
 	}
 }
 
-func (c *stepContext) Now() time.Time { return c.step.Time }
-func (c *stepContext) Epoch() uint64  { return c.step.Epoch }
-func (c *stepContext) IsReplay() bool { return c.step.IsReplay }
+func (c *stepContext) BatchResult() []byte { return c.batchResult }
+func (c *stepContext) Now() time.Time      { return c.step.Time }
+func (c *stepContext) Epoch() uint64       { return c.step.Epoch }
+func (c *stepContext) IsReplay() bool      { return c.step.IsReplay }
 
 // GetBallot returns the Step.Ballot of an in-process handler's context. With it, a checker tells a restart from a failover.
 // It returns 0 for any other ctx.

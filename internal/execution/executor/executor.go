@@ -45,6 +45,7 @@ type Traits struct {
 	HasRandomInitialState bool
 	// Runtime names what can make the same code behave differently on another node, such as the word size. It may be empty.
 	Runtime string
+	Batch   BatchTraits
 }
 
 // Instance is a started task. Its methods are called on the event loop and run in call order; their callbacks run on

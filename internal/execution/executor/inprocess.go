@@ -37,8 +37,10 @@ type inProcessBackend struct {
 	task     task.Task
 	redactor *redact.Redactor
 	// stepCount counts the started steps, as the subprocess protocol does.
-	stepCount uint64
-	callbacks CommitCallbacks
+	stepCount   uint64
+	callbacks   CommitCallbacks
+	batch       batchFunction
+	isStateless bool
 }
 
 func recoverPanic(err *error) {
@@ -53,11 +55,15 @@ func (b *inProcessBackend) Start() (traits Traits, err error) {
 	if err != nil {
 		return traits, err
 	}
-	b.task = created
+	if created, b.batch, err = unwrapBatched(created); err != nil {
+		return traits, err
+	}
+	b.task, traits.Batch = created, b.batch.BatchTraits
 	_, traits.IsStateless = created.(task.Func)
 	if _, traits.IsKeyed = created.(task.KeyedFunc); traits.IsKeyed {
 		traits.IsStateless = true
 	}
+	b.isStateless = traits.IsStateless
 	_, traits.HasStart = created.(task.Starter)
 	if _, isVerified := created.(task.Checksummer); isVerified {
 		traits.Runtime = "Go on " + runtime.GOARCH
@@ -72,10 +78,14 @@ func (b *inProcessBackend) Restore(snapshot io.Reader, _ int) (err error) {
 
 func (b *inProcessBackend) Process(steps []Step, report func(Result) error) (err error) {
 	defer recoverPanic(&err)
+	b.batch.pending = nil
 	for index := range steps {
 		ctx := newStepContext(&steps[index])
 		ctx.redactor = b.redactor
 		b.stepCount++
+		if err := b.batch.provideResult(ctx, steps[index:], !b.isStateless); err != nil {
+			return err
+		}
 		if err := b.callHandler(ctx); err != nil {
 			return err
 		}
@@ -83,7 +93,7 @@ func (b *inProcessBackend) Process(steps []Step, report func(Result) error) (err
 			return err
 		}
 		ctx.result.CommitToken = b.callbacks.Add(b.stepCount, ctx.callbacks...)
-		ctx.result.EndsBatch = ctx.step.Budget.AddResult(ctx.step, ctx.result)
+		ctx.result.EndsBatch = ctx.step.Budget.AddResult(ctx.step, ctx.result) && len(b.batch.pending) == 0
 		if err := report(ctx.result); err != nil || ctx.result.EndsBatch {
 			return err
 		}

@@ -31,6 +31,8 @@ func TestMain(m *testing.M) {
 		fmt.Println(Serve(task.Stateful(executeCommand)))
 	case "keyed":
 		fmt.Println(Serve(task.KeyedEntries(flushEntries)))
+	case "batches":
+		fmt.Println(Serve(newBatchedTask))
 	case "node":
 		config := Config{Directory: os.Args[2], OpenOutput: func(ident.TaskID, string) io.WriteCloser { return os.Stdout }}
 		fmt.Println(newBackend(config, &furrowv1.StageSpec{Command: os.Args[3:]}).Start())

@@ -46,6 +46,10 @@ func encodeTraits(version int, traits executor.Traits) (body encoder) {
 	body.writeString(traits.Runtime)
 	body.writeBool(traits.IsKeyed)
 	body.writeBool(traits.HasRandomInitialState)
+	if version >= limitVersion {
+		body.writeUint32(traits.Batch.MaxSize)
+		body.writeUint64(uint64(traits.Batch.MaxWait))
+	}
 	return body
 }
 
@@ -59,7 +63,13 @@ func decodeTraits(d *decoder, version uint64) (executor.Traits, error) {
 		traits.IsStateless = traits.IsStateless || traits.IsKeyed
 	}
 	traits.HasRandomInitialState = version >= numberedVersion && d.readBool() && !traits.IsStateless
-	return traits, d.checkEnd()
+	if version >= limitVersion {
+		traits.Batch = executor.BatchTraits{MaxSize: int(d.readUint32()), MaxWait: time.Duration(d.readUint64())}
+	}
+	if err := d.checkEnd(); err != nil || traits.Batch == (executor.BatchTraits{}) {
+		return traits, err
+	}
+	return traits, traits.Batch.Check()
 }
 
 func checkVersion(version uint64) error {

@@ -68,7 +68,9 @@ func (s *server) handleRequest(frameType byte, size int) error {
 		config.Secrets = readSecrets()
 		s.backend = executor.NewInProcessBackend(s.factory, config)
 		traits, err := s.backend.Start()
-		s.isKeyed = traits.IsKeyed
+		if s.isKeyed = traits.IsKeyed; traits.Batch.MaxSize > 0 && s.version < limitVersion {
+			return fmt.Errorf("task.Batched needs subprocess protocol %d: upgrade the node", limitVersion)
+		}
 		return s.replyUnlessFailed(frameStarted, encodeTraits(s.version, traits), err)
 	case frameProcess:
 		steps, err := decodeSteps(s.version, body)

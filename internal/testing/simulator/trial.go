@@ -55,6 +55,7 @@ type trial struct {
 	checkRecords  func(isComplete bool)
 
 	wrapLauncher  func(platform.Clock, executor.Launcher) executor.Launcher
+	wrapTask      func(task.Task) task.Task
 	hasSmallDisks bool
 	hasChecksums  bool
 	hasBursts     bool
@@ -91,7 +92,7 @@ func (t *trial) start(seed uint64, random *rand.Rand, drawFile func(*rand.Rand) 
 	if random.IntN(100) == 0 {
 		nodeCount = fifteenVoterNodeCount
 	}
-	if t.cluster, err = StartCluster(Options{Seed: seed, NodeCount: nodeCount, Handlers: handlers, WrapLauncher: t.wrapLauncher}); err != nil {
+	if t.cluster, err = StartCluster(Options{Seed: seed, NodeCount: nodeCount, Handlers: wrapRegistry(handlers, t.wrapTask), WrapLauncher: t.wrapLauncher}); err != nil {
 		return err
 	}
 	t.counts[fmt.Sprintf("clusters of %02d nodes", nodeCount)]++

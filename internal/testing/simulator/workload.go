@@ -115,8 +115,9 @@ func (t *tracedTask) Process(ctx task.Context, message task.Message) error {
 	if t.isStateful {
 		reading, _ := ctx.Record(func() ([]byte, error) { return []byte{byte(len(t.steps))}, nil })
 		t.state = t.state*1_000_003 + uint64(current.input.index) + ctx.Rand().Uint64() + uint64(ctx.Now().UnixNano()) + uint64(reading[0])
-		t.state += xxhash.Sum64String(revision)
+		t.state += xxhash.Sum64String(revision + string(ctx.BatchResult()))
 	}
+	t.checkBatchResult(ctx, message)
 	current.stateAfter = t.state
 
 	if ctx.IsReplay() {

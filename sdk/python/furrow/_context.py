@@ -7,7 +7,7 @@ from collections import deque
 from collections.abc import AsyncGenerator, Awaitable, Callable, Generator, Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta, timezone
-from typing import NamedTuple, TypeVar, cast
+from typing import Any, NamedTuple, TypeVar, cast
 
 from furrow._record_scope import is_in_executor, is_recording, open_scope
 from furrow._record_tags import compute_signature, decode_tag, encode_tag, select_record
@@ -126,6 +126,9 @@ class Context:
     epoch is a fencing token that never decreases, and is greater in each later instance of the task. is_replay means
     that the step is already logged, so its outputs are discarded.
     """
+
+    batch_result: Any = None
+    """What the function of Task.on_batch has returned for the message. It is None for a timer."""
 
     def __init__(self, config: Config, step: Step, effects: Effects, is_stateless: bool) -> None:
         self.config = config

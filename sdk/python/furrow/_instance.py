@@ -6,9 +6,10 @@ import dataclasses
 import pickle
 import random
 import types
-from collections import defaultdict
-from collections.abc import Callable
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterable
 from contextvars import ContextVar
+from itertools import islice, takewhile
 from typing import IO, Any, Protocol, cast
 
 from furrow._attributes import (
@@ -18,6 +19,7 @@ from furrow._attributes import (
     read_attributes,
     write_attributes,
 )
+from furrow._batch import BatchFunction
 from furrow._callbacks import reject_generator_function, run_callback
 from furrow._checksum import PICKLE_PROTOCOL, compute_checksum, compute_unbounded_checksum
 from furrow._context import START_TIMER, Config, Context, Effects, Step
@@ -65,6 +67,7 @@ class Definition:
         self.create_state = create_state
         self.create_keyed_value: Callable[[], Any] | None = None
         self.start_handler: Callable[..., Any] | None = None
+        self.batch_function: BatchFunction | None = None
 
 
 class Instance:
@@ -75,6 +78,9 @@ class Instance:
         self.is_stateless = definition.create_state is None
         self.is_keyed = definition.create_keyed_value is not None
         self.has_start = definition.start_handler is not None
+        self.batch_function = definition.batch_function
+        # The results of the batch function for the next steps.
+        self.batch_results: deque[Any] = deque()
         if not self.is_stateless:
             wrap_thread_functions()
         self._padding = [] if self.is_stateless else randomize_addresses()
@@ -97,9 +103,23 @@ class Instance:
             raise TypeError("the task is not decorated with furrow.keyed")
         return KeyedState(self._entries, key, self._definition.create_keyed_value, is_start)
 
-    def run_step(self, step: Step) -> Effects:
+    def _take_batch_result(self, function: BatchFunction, step: Step, later_steps: Iterable[Step]) -> Any:
+        if not self.batch_results:
+            later_messages = (later.message for later in islice(later_steps, function.max_size - 1))
+            messages = [step.message, *takewhile(lambda message: not message.timer, later_messages)]
+            self.batch_results.extend(function.compute_results(messages))
+        if isinstance(result := self.batch_results.popleft(), Exception):
+            raise result
+        return result
+
+    def run_step(self, step: Step, later_steps: Iterable[Step] = ()) -> Effects:
+        """The batch function may get the messages of later_steps too. After an exception, clear batch_results."""
+        function = None if step.message.timer else self.batch_function
+        result = None if function is None or step.is_replay else self._take_batch_result(function, step, later_steps)
         effects = Effects()
         context = Context(self._config, step, effects, self.is_stateless)
+        if function is not None:  # A replay has other batches, in which a model may compute other results.
+            context.batch_result = result if self.is_stateless else context.record(lambda: result)
         is_start = step.message.timer == START_TIMER
         state = self.open_keyed_state(step.message.key, is_start) if self.is_keyed else self.state
         arguments = (context,) if state is None else (context, state)

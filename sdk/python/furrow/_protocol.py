@@ -31,6 +31,7 @@ _SOCKET_VARIABLE = "FURROW_TASK_FD"
 _HEADER = struct.Struct("<cI")
 _UINT32 = struct.Struct("<I")
 _TRAITS = struct.Struct("<I??")
+_BATCH_TRAITS = struct.Struct("<IQ")
 _DETERMINANTS = struct.Struct("<qQQ?I")
 _ENTRY_VALUE = struct.Struct("<?I")
 _TIMER = struct.Struct("<q?")
@@ -245,10 +246,11 @@ class _Server:
         while self._later_steps:
             step = self._later_steps.popleft()
             try:
-                effects = instance.run_step(step)
+                effects = instance.run_step(step, self._later_steps)
             except Retry as retry:
                 if self._version < _LIMIT_VERSION:
                     raise
+                instance.batch_results.clear()
                 self._send_retry(retry)
                 break
             self._check_requests_complete()
@@ -258,7 +260,8 @@ class _Server:
             parts = _encode_effects(effects, instance.is_keyed)
             size = sum(map(len, parts))
             remaining_bytes -= size
-            ends_batch = timeout_ns > 0 and (remaining_bytes <= 0 or time.monotonic_ns() >= deadline_ns)
+            may_end = timeout_ns > 0 and not instance.batch_results
+            ends_batch = may_end and (remaining_bytes <= 0 or time.monotonic_ns() >= deadline_ns)
             if ends_batch:
                 self._later_steps.clear()
             flags = self._keep_callbacks(effects) if effects.commit_callbacks else 0
@@ -306,6 +309,11 @@ class _Server:
         traits += _encode_string(describe_runtime()) + bytes([instance.is_keyed])
         if self._version > _UNNUMBERED_VERSION:
             traits += bytes([instance.has_random_initial_state])
+        if self._version >= _LIMIT_VERSION:
+            _, max_size, max_wait_seconds = instance.batch_function or (None, 0, 0)
+            traits += _BATCH_TRAITS.pack(max_size, round(max_wait_seconds * 1e9))
+        elif instance.batch_function is not None:
+            raise RuntimeError(f"on_batch needs subprocess protocol {_LIMIT_VERSION}: upgrade the node")
         self.write_frame(b"s", traits)
         while True:
             frame_type, size = self._read_header()

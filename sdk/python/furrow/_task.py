@@ -4,6 +4,7 @@ import sys
 from collections.abc import Awaitable, Callable
 from typing import Any, Generic, TypeVar
 
+from furrow._batch import BatchFunction, check_batch_limits
 from furrow._callbacks import reject_generator_function
 from furrow._context import Context, Message
 from furrow._instance import Definition
@@ -13,6 +14,7 @@ from furrow._protocol import serve_node
 State = TypeVar("State")
 HandlerResult = Awaitable[None] | None
 StartHandler = TypeVar("StartHandler", bound=Callable[..., HandlerResult])
+BatchHandler = TypeVar("BatchHandler", bound=Callable[[list[Message]], Any])
 
 
 class Task(Definition, Generic[StartHandler]):
@@ -23,6 +25,24 @@ class Task(Definition, Generic[StartHandler]):
         reject_generator_function(handler)
         self.start_handler = handler
         return handler
+
+    def on_batch(self, *, max_size: int, max_wait_seconds: float = 0) -> Callable[[BatchHandler], BatchHandler]:
+        """Decorate a function that returns one result for each of up to max_size messages, such as a model's inference.
+
+        The main handler then gets each message in a step of its own, with its result in context.batch_result. A result
+        that is an exception fails only its message. An idle task waits up to max_wait_seconds for a full batch.
+        The function gets no timers, must not use the task's state, and may see a message more than once.
+        """
+        check_batch_limits(max_size, max_wait_seconds)
+
+        def set_batch_function(handler: BatchHandler) -> BatchHandler:
+            reject_generator_function(handler)
+            if self.batch_function is not None:
+                raise TypeError("on_batch is used twice; a task has at most one batch function")
+            self.batch_function = BatchFunction(handler, max_size, max_wait_seconds)
+            return handler
+
+        return set_batch_function
 
     def run(self) -> None:
         """Serve the node that started this program, and then exit."""

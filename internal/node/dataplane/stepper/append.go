@@ -96,6 +96,7 @@ func (m *Machine) appendOutcome(outcome Outcome) {
 func (m *Machine) appendBatch(batch []*Step, handlerTime time.Duration) {
 	inputBytes := 0
 	for _, pending := range batch {
+		delete(m.isolatedMessages, pending.Message.ID)
 		inputBytes += stepcodec.GetMessageSize(pending.Message)
 		if step := pending.Logged; step.GetPublished() != nil && step.UnixNanoseconds == 0 { // No code has run, but the producer needs a time.
 			step.UnixNanoseconds = m.Env.Clock.WallTime().UnixNano()

@@ -68,6 +68,7 @@ func (o *codeOperator) callHandler(calls []executor.Step, done func(Outcome), on
 			return
 		}
 		o.Env.ScheduleAdvance()
+		err = o.isolateFailedGroup(o.instance.Traits.Batch, calls, len(results), err)
 		onReturn(callResults{calls: calls, results: results, err: err, handlerTime: o.Env.Clock.Now() - startTime})
 	})
 }

@@ -113,6 +113,7 @@ func (m *Machine) takeCheckpoint() {
 }
 
 func (m *Machine) startBatch(limit admission.Limit) {
+	hasGroups := m.instance.Traits.Batch.MaxSize > 0
 	switch m.operator.Prepare() {
 	case NotReady:
 		return
@@ -120,10 +121,15 @@ func (m *Machine) startBatch(limit admission.Limit) {
 		m.runBatch(nil, m.sizer.getLimit())
 		return
 	case ReadyForOneInput:
-		m.sizer.messageSteps, m.sizer.timerSteps = 1, 1
+		m.sizer.messageSteps, m.sizer.timerSteps, hasGroups = 1, 1, false
 	}
 	maxTimerSteps := m.Throttle.LimitStepCount(m.sizer.timerSteps)
-	batch := m.inputs.takeBatch(m.Throttle.LimitStepCount(m.sizer.messageSteps), maxTimerSteps, limit)
+	var batch []*Step
+	if hasGroups {
+		batch = m.takeGroups(maxTimerSteps, limit)
+	} else {
+		batch = m.inputs.takeBatch(m.Throttle.LimitStepCount(m.sizer.messageSteps), maxTimerSteps, limit)
+	}
 	switch stage := m.Env.GetStage(); {
 	case len(batch) == 0:
 	case batch[0].control != nil:

@@ -58,6 +58,8 @@ type Step struct {
 	attemptCount uint32
 	// commitToken is that of the step's result.
 	commitToken uint64
+	// groupDeadline ends the wait of a group that starts with this step. It is 0 until that wait starts.
+	groupDeadline time.Duration
 }
 
 // Outcome is the result of Operator.Run. Its zero value changes nothing.

@@ -77,6 +77,8 @@ type Stepper struct {
 	// checksumlessRevision is the last revision whose code has failed to compute such a checksum, or 0.
 	checksumlessRevision uint64
 	retries              retrySeries
+	// isolatedMessages holds the ids of the pending messages whose group has failed. See groups.go.
+	isolatedMessages map[string]bool
 }
 
 // New returns a Stepper.
