@@ -17,6 +17,7 @@ import (
 	"furrow.example/furrow/internal/network/pki"
 	"furrow.example/furrow/internal/node"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/placement"
 	"furrow.example/furrow/internal/platform/eventloop"
 	"furrow.example/furrow/internal/server/api/wire"
 	"furrow.example/furrow/internal/server/dashboard"
@@ -49,6 +50,7 @@ type server struct {
 
 	routePusher   routePusher
 	pipelineReads pipelineReads
+	footprints    placement.FootprintChecker
 }
 
 // NewHandler returns the handler of the API, gRPC reflection, /metrics, /healthz and the dashboard. Only /healthz

@@ -17,7 +17,6 @@ import (
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/network/pki"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
-	"furrow.example/furrow/internal/node/controlplane/placement"
 	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/node/status/health"
 	"furrow.example/furrow/internal/node/status/query/querypb"
@@ -85,7 +84,7 @@ func (s *server) checkFootprint(ctx context.Context, definition *furrowv1.Pipeli
 	if err != nil || len(nodes) == 0 { // Without a cluster, the submission is refused for that reason.
 		return err
 	}
-	return placement.CheckFootprint(nodes, pipelines, definition)
+	return s.footprints.CheckFootprint(nodes, pipelines, definition)
 }
 
 // decodeDefinition returns the validated definition of a request.

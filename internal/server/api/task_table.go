@@ -6,6 +6,7 @@ import (
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/detector"
 	"furrow.example/furrow/internal/node/status/health"
 	"furrow.example/furrow/internal/node/status/overview"
 	"furrow.example/furrow/internal/node/status/query/querypb"
@@ -111,7 +112,11 @@ func applyReport(rows map[ident.TaskID]*overview.TaskRow, report *querypb.Report
 
 func (s *server) collectReports(ctx context.Context, nodes []string, request *querypb.Request) (map[string]*querypb.Report, error) {
 	return awaitResult(ctx, s, func(done func(map[string]*querypb.Report, error)) func() {
-		s.node.Query.CollectReports(nodes, request, func(reports map[string]*querypb.Report) { done(reports, nil) })
+		var delegates []string
+		if state := s.node.Control.State(); state.HasProtocol4() {
+			delegates = detector.RankVoters(state, "")
+		}
+		s.node.Query.CollectReportsThrough(delegates, nodes, request, func(reports map[string]*querypb.Report) { done(reports, nil) })
 		return nil
 	})
 }

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"slices"
+	"sync"
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/spec"
@@ -39,15 +40,15 @@ func measureStages(definition *furrowv1.PipelineSpec) []footprint {
 // estimatePeakFootprint returns the most that definition adds to one of nodes, if each stage is spread evenly over those
 // that match it. The stages that match none may all go to one future node.
 func estimatePeakFootprint(nodes []*controlstate.Node, definition *furrowv1.PipelineSpec) (peak footprint) {
-	byNode := map[*controlstate.Node]footprint{}
+	byNode := make(map[*controlstate.Node]footprint, len(nodes))
 	for index, total := range measureStages(definition) {
 		matching, _ := SelectMatchingNodes(nodes, definition.GetStages()[index])
 		if len(matching) == 0 {
 			matching = []*controlstate.Node{nil}
 		}
 		for _, node := range matching {
-			byNode[node] = byNode[node].addShare(total, len(matching))
-			peak = footprint{max(peak.taskCount, byNode[node].taskCount), max(peak.connectionCount, byNode[node].connectionCount)}
+			sum := byNode[node].addShare(total, len(matching))
+			byNode[node], peak = sum, footprint{max(peak.taskCount, sum.taskCount), max(peak.connectionCount, sum.connectionCount)}
 		}
 	}
 	return peak
@@ -60,15 +61,44 @@ const (
 	definitionDiskDivisor = 16
 )
 
-func checkDefinitionBytes(nodes []*controlstate.Node, pipelines []*controlstate.Pipeline, definition *furrowv1.PipelineSpec) error {
-	totalBytes, diskLimits := definition.SizeVT(), []int64{}
+// definitionCost is what a stored definition needs.
+type definitionCost struct {
+	byteCount int
+	total     footprint
+}
+
+// FootprintChecker remembers the cost of each stored definition, so that a submission does not measure thousands again. Its
+// zero value is ready, and any goroutine may use it.
+type FootprintChecker struct {
+	mutex sync.Mutex
+	costs map[*furrowv1.PipelineSpec]definitionCost
+}
+
+// sumCosts returns the cost of those pipelines that have another name, and the definition of the named one or nil.
+func (c *FootprintChecker) sumCosts(pipelines []*controlstate.Pipeline, name string) (sum definitionCost, replaced *furrowv1.PipelineSpec) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	costs := make(map[*furrowv1.PipelineSpec]definitionCost, len(pipelines))
 	for _, pipeline := range pipelines {
-		if pipeline.Spec.GetName() != definition.GetName() {
-			totalBytes += pipeline.Spec.SizeVT()
-		} else if pipeline.Spec.SizeVT() >= definition.SizeVT() {
-			return nil
+		cost, isKnown := c.costs[pipeline.Spec]
+		if !isKnown {
+			cost.byteCount = pipeline.Spec.SizeVT()
+			for _, stage := range measureStages(spec.GetDefinition(pipeline.Spec)) {
+				cost.total = cost.total.addShare(stage, 1)
+			}
+		}
+		if costs[pipeline.Spec] = cost; pipeline.Spec.GetName() == name {
+			replaced = pipeline.Spec
+		} else {
+			sum = definitionCost{sum.byteCount + cost.byteCount, sum.total.addShare(cost.total, 1)}
 		}
 	}
+	c.costs = costs
+	return sum, replaced
+}
+
+func checkDefinitionBytes(nodes []*controlstate.Node, totalBytes int, definition *furrowv1.PipelineSpec) error {
+	var diskLimits []int64
 	for _, node := range nodes {
 		diskLimits = append(diskLimits, node.DiskLimit)
 	}
@@ -82,22 +112,20 @@ func checkDefinitionBytes(nodes []*controlstate.Node, pipelines []*controlstate.
 
 // CheckFootprint returns TOO_LARGE if nodes cannot hold definition beside pipelines. It replaces the pipeline of its name,
 // and is always admitted if it needs no more than that. nodes must not be empty.
-func CheckFootprint(nodes []*controlstate.Node, pipelines []*controlstate.Pipeline, definition *furrowv1.PipelineSpec) error {
-	if err := checkDefinitionBytes(nodes, pipelines, definition); err != nil {
-		return err
+func (c *FootprintChecker) CheckFootprint(nodes []*controlstate.Node, pipelines []*controlstate.Pipeline, definition *furrowv1.PipelineSpec) error {
+	others, replaced := c.sumCosts(pipelines, definition.GetName())
+	if replaced.SizeVT() < definition.SizeVT() {
+		if err := checkDefinitionBytes(nodes, others.byteCount+definition.SizeVT(), definition); err != nil {
+			return err
+		}
 	}
 	added := estimatePeakFootprint(nodes, definition)
-	total := added
-	for _, pipeline := range pipelines {
-		existing := spec.GetDefinition(pipeline.Spec)
-		if existing.GetName() != definition.GetName() {
-			for _, stage := range measureStages(existing) {
-				total = total.addShare(stage, len(nodes))
-			}
-		} else if replaced := estimatePeakFootprint(nodes, existing); added.taskCount <= replaced.taskCount && added.connectionCount <= replaced.connectionCount {
+	if replaced != nil {
+		if peak := estimatePeakFootprint(nodes, spec.GetDefinition(replaced)); added.taskCount <= peak.taskCount && added.connectionCount <= peak.connectionCount {
 			return nil
 		}
 	}
+	total := added.addShare(others.total, len(nodes))
 	if total.taskCount > maxNodeFootprint.taskCount || total.connectionCount > maxNodeFootprint.connectionCount {
 		return errcode.New(errcode.TooLarge, "with pipeline %q, a node would have about %.0f tasks with %.0f connections to other tasks; the limits are "+
 			"%.0f and %.0f; lower the parallelism, or add nodes that meet the constraints",

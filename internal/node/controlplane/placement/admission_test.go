@@ -30,17 +30,18 @@ func TestFootprintIsBoundedPerNode(t *testing.T) {
 		nodes = append(nodes, &controlstate.Node{})
 	}
 	wide := newChainDefinition("wide", nil, 1024, 1024)
-	require.NoError(t, CheckFootprint(nodes, nil, wide))
-	require.NoError(t, CheckFootprint(nodes[:3], nil, newChainDefinition("p", nil, 1, 1024, 1)))
-	require.NoError(t, CheckFootprint(nodes[:5], []*controlstate.Pipeline{{Spec: wide}}, wide), "an update that adds nothing")
+	var checker FootprintChecker
+	require.NoError(t, checker.CheckFootprint(nodes, nil, wide))
+	require.NoError(t, checker.CheckFootprint(nodes[:3], nil, newChainDefinition("p", nil, 1, 1024, 1)))
+	require.NoError(t, checker.CheckFootprint(nodes[:5], []*controlstate.Pipeline{{Spec: wide}}, wide), "an update that adds nothing")
 	large := newChainDefinition("large", map[string]string{"class": strings.Repeat("x", 900_000)}, 1)
 	for name, err := range map[string]error{
-		"connections":     CheckFootprint(nodes[:5], nil, wide),
-		"tasks":           CheckFootprint(nodes[:3], nil, newChainDefinition("p", nil, 1024, 1, 1024, 1, 1024, 1, 1024)),
-		"definitions":     CheckFootprint(nodes, []*controlstate.Pipeline{{Spec: large}, {Spec: large}, {Spec: large}}, wide),
-		"constraints":     CheckFootprint(nodes, nil, newChainDefinition("p", label, 256, 256)),
-		"future node":     CheckFootprint(nodes[1:], nil, newChainDefinition("p", label, 256, 256)),
-		"other pipelines": CheckFootprint(nodes[:40], []*controlstate.Pipeline{{Spec: wide}}, newChainDefinition("p", nil, 1024, 1024)),
+		"connections":     checker.CheckFootprint(nodes[:5], nil, wide),
+		"tasks":           checker.CheckFootprint(nodes[:3], nil, newChainDefinition("p", nil, 1024, 1, 1024, 1, 1024, 1, 1024)),
+		"definitions":     checker.CheckFootprint(nodes, []*controlstate.Pipeline{{Spec: large}, {Spec: large}, {Spec: large}}, wide),
+		"constraints":     checker.CheckFootprint(nodes, nil, newChainDefinition("p", label, 256, 256)),
+		"future node":     checker.CheckFootprint(nodes[1:], nil, newChainDefinition("p", label, 256, 256)),
+		"other pipelines": checker.CheckFootprint(nodes[:40], []*controlstate.Pipeline{{Spec: wide}}, newChainDefinition("p", nil, 1024, 1024)),
 	} {
 		require.Equal(t, errcode.TooLarge, errcode.Of(err), name)
 	}

@@ -62,11 +62,13 @@ type Service struct {
 
 // collection is one call of CollectReports.
 type collection struct {
-	request      *querypb.Request
-	unasked      []string
-	pendingCount int
-	reports      map[string]*querypb.Report
-	done         func(map[string]*querypb.Report)
+	request *querypb.Request
+	// attemptCount is how often request is sent to a node, and timeoutFactor multiplies the timeout of each attempt.
+	attemptCount, timeoutFactor int
+	unasked                     []string
+	pendingCount                int
+	reports                     map[string]*querypb.Report
+	done                        func(map[string]*querypb.Report)
 }
 
 type pendingRequest struct {
@@ -85,7 +87,11 @@ func New(env platform.Env, runner Runner, monitor Monitor) *Service {
 
 // CollectReports sends request to the named nodes, and calls done with the reports of those that answered in time.
 func (s *Service) CollectReports(nodes []string, request *querypb.Request, done func(map[string]*querypb.Report)) {
-	c := &collection{request: request, unasked: nodes, reports: map[string]*querypb.Report{}, done: done}
+	s.startCollection(&collection{request: request, attemptCount: attemptCount, timeoutFactor: 1, unasked: nodes, done: done})
+}
+
+func (s *Service) startCollection(c *collection) {
+	c.reports = map[string]*querypb.Report{}
 	s.env.Clock.AfterFunc(0, func() { s.advanceCollection(c) })
 }
 
@@ -103,7 +109,7 @@ func (s *Service) advanceCollection(c *collection) {
 		c.unasked = c.unasked[1:]
 		c.pendingCount++
 		s.requests[request.id] = request
-		s.sendRequest(request, attemptCount)
+		s.sendRequest(request, c.attemptCount)
 	}
 	if c.pendingCount == 0 {
 		c.done(c.reports)
@@ -118,7 +124,7 @@ func (s *Service) sendRequest(request *pendingRequest, remainingAttempts int) {
 	envelope := &querypb.Envelope{RequestId: request.id, Body: &querypb.Envelope_Request{Request: request.collection.request}}
 	s.env.Network.Send(request.node, platform.ServiceQuery, platform.ClassUrgent, envelope)
 	computeTimeout := func() time.Duration {
-		return platform.ComputeTimeout(s.env.Network, request.node, attemptRoundTrips, minAttemptTimeout)
+		return time.Duration(request.collection.timeoutFactor) * platform.ComputeTimeout(s.env.Network, request.node, attemptRoundTrips, minAttemptTimeout)
 	}
 	request.timer = platform.RunAfterTimeout(s.env, computeTimeout, func() { s.sendRequest(request, remainingAttempts-1) })
 }
@@ -131,7 +137,9 @@ func (s *Service) finishRequest(request *pendingRequest) {
 }
 
 func (s *Service) handleMessage(from ident.Member, envelope *querypb.Envelope) {
-	if request := envelope.GetRequest(); request != nil {
+	if request := envelope.GetRequest(); len(request.GetDelegatedNodes()) > 0 {
+		s.serveDelegation(from.Name, envelope.GetRequestId(), request)
+	} else if request != nil {
 		s.sendReport(from.Name, envelope.GetRequestId(), request)
 	} else if pending, found := s.requests[envelope.GetRequestId()]; found && pending.node == from.Name {
 		pending.collection.reports[from.Name] = envelope.GetReport()

@@ -124,6 +124,8 @@ type Request struct {
 	UnhealthyTasks bool `protobuf:"varint,2,opt,name=unhealthy_tasks,json=unhealthyTasks,proto3" json:"unhealthy_tasks,omitempty"`
 	// Selects the tasks with a replica on one of these nodes.
 	ReplicaNodes []string `protobuf:"bytes,3,rep,name=replica_nodes,json=replicaNodes,proto3" json:"replica_nodes,omitempty"`
+	// Asks the receiver to send the rest of this request to these nodes instead of answering it. It needs protocol version 4.
+	DelegatedNodes []string `protobuf:"bytes,110,rep,name=delegated_nodes,json=delegatedNodes,proto3" json:"delegated_nodes,omitempty"`
 	// Selects every task.
 	AllTasks bool `protobuf:"varint,4,opt,name=all_tasks,json=allTasks,proto3" json:"all_tasks,omitempty"`
 	// Asks for the output of this task that follows log_cursor.
@@ -193,6 +195,13 @@ func (x *Request) GetUnhealthyTasks() bool {
 func (x *Request) GetReplicaNodes() []string {
 	if x != nil {
 		return x.ReplicaNodes
+	}
+	return nil
+}
+
+func (x *Request) GetDelegatedNodes() []string {
+	if x != nil {
+		return x.DelegatedNodes
 	}
 	return nil
 }
@@ -383,6 +392,59 @@ func (x *StartOutcome) GetIsStateful() bool {
 	return false
 }
 
+// DelegatedReport is the report of another node.
+type DelegatedReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Report        *Report                `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DelegatedReport) Reset() {
+	*x = DelegatedReport{}
+	mi := &file_furrow_query_v1_query_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DelegatedReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DelegatedReport) ProtoMessage() {}
+
+func (x *DelegatedReport) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_query_v1_query_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DelegatedReport.ProtoReflect.Descriptor instead.
+func (*DelegatedReport) Descriptor() ([]byte, []int) {
+	return file_furrow_query_v1_query_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DelegatedReport) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *DelegatedReport) GetReport() *Report {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
 // Report is what a node says about itself.
 type Report struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -390,8 +452,10 @@ type Report struct {
 	DiskCapacityBytes int64                  `protobuf:"varint,2,opt,name=disk_capacity_bytes,json=diskCapacityBytes,proto3" json:"disk_capacity_bytes,omitempty"`
 	Tasks             []*TaskStatus          `protobuf:"bytes,3,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	HealthyTasks      []uint64               `protobuf:"fixed64,4,rep,packed,name=healthy_tasks,json=healthyTasks,proto3" json:"healthy_tasks,omitempty"`
-	Logs              *v1.TaskLogs           `protobuf:"bytes,5,opt,name=logs,proto3" json:"logs,omitempty"`
-	IsStandbyReady    bool                   `protobuf:"varint,6,opt,name=is_standby_ready,json=isStandbyReady,proto3" json:"is_standby_ready,omitempty"`
+	// With Request.delegated_nodes: the reports of those that have answered.
+	DelegatedReports []*DelegatedReport `protobuf:"bytes,110,rep,name=delegated_reports,json=delegatedReports,proto3" json:"delegated_reports,omitempty"`
+	Logs             *v1.TaskLogs       `protobuf:"bytes,5,opt,name=logs,proto3" json:"logs,omitempty"`
+	IsStandbyReady   bool               `protobuf:"varint,6,opt,name=is_standby_ready,json=isStandbyReady,proto3" json:"is_standby_ready,omitempty"`
 	// Absent while the code is starting.
 	StartOutcome           *StartOutcome `protobuf:"bytes,70,opt,name=start_outcome,json=startOutcome,proto3" json:"start_outcome,omitempty"`
 	HasStandbyLaunchFailed bool          `protobuf:"varint,7,opt,name=has_standby_launch_failed,json=hasStandbyLaunchFailed,proto3" json:"has_standby_launch_failed,omitempty"`
@@ -411,7 +475,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_furrow_query_v1_query_proto_msgTypes[4]
+	mi := &file_furrow_query_v1_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +487,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_query_v1_query_proto_msgTypes[4]
+	mi := &file_furrow_query_v1_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +500,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_furrow_query_v1_query_proto_rawDescGZIP(), []int{4}
+	return file_furrow_query_v1_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Report) GetDiskUsedBytes() int64 {
@@ -463,6 +527,13 @@ func (x *Report) GetTasks() []*TaskStatus {
 func (x *Report) GetHealthyTasks() []uint64 {
 	if x != nil {
 		return x.HealthyTasks
+	}
+	return nil
+}
+
+func (x *Report) GetDelegatedReports() []*DelegatedReport {
+	if x != nil {
+		return x.DelegatedReports
 	}
 	return nil
 }
@@ -550,7 +621,7 @@ type ReplicaSet struct {
 
 func (x *ReplicaSet) Reset() {
 	*x = ReplicaSet{}
-	mi := &file_furrow_query_v1_query_proto_msgTypes[5]
+	mi := &file_furrow_query_v1_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +633,7 @@ func (x *ReplicaSet) String() string {
 func (*ReplicaSet) ProtoMessage() {}
 
 func (x *ReplicaSet) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_query_v1_query_proto_msgTypes[5]
+	mi := &file_furrow_query_v1_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +646,7 @@ func (x *ReplicaSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSet.ProtoReflect.Descriptor instead.
 func (*ReplicaSet) Descriptor() ([]byte, []int) {
-	return file_furrow_query_v1_query_proto_rawDescGZIP(), []int{5}
+	return file_furrow_query_v1_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplicaSet) GetTask() uint64 {
@@ -637,7 +708,7 @@ type TaskStatus struct {
 
 func (x *TaskStatus) Reset() {
 	*x = TaskStatus{}
-	mi := &file_furrow_query_v1_query_proto_msgTypes[6]
+	mi := &file_furrow_query_v1_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +720,7 @@ func (x *TaskStatus) String() string {
 func (*TaskStatus) ProtoMessage() {}
 
 func (x *TaskStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_query_v1_query_proto_msgTypes[6]
+	mi := &file_furrow_query_v1_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +733,7 @@ func (x *TaskStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskStatus.ProtoReflect.Descriptor instead.
 func (*TaskStatus) Descriptor() ([]byte, []int) {
-	return file_furrow_query_v1_query_proto_rawDescGZIP(), []int{6}
+	return file_furrow_query_v1_query_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TaskStatus) GetTask() uint64 {
@@ -815,11 +886,12 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x124\n" +
 	"\arequest\x18\x02 \x01(\v2\x18.furrow.query.v1.RequestH\x00R\arequest\x121\n" +
 	"\x06report\x18\x03 \x01(\v2\x17.furrow.query.v1.ReportH\x00R\x06reportB\x06\n" +
-	"\x04body\"\xb0\x04\n" +
+	"\x04body\"\xd9\x04\n" +
 	"\aRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\x04R\bpipeline\x12'\n" +
 	"\x0funhealthy_tasks\x18\x02 \x01(\bR\x0eunhealthyTasks\x12#\n" +
-	"\rreplica_nodes\x18\x03 \x03(\tR\freplicaNodes\x12\x1b\n" +
+	"\rreplica_nodes\x18\x03 \x03(\tR\freplicaNodes\x12'\n" +
+	"\x0fdelegated_nodes\x18n \x03(\tR\x0edelegatedNodes\x12\x1b\n" +
 	"\tall_tasks\x18\x04 \x01(\bR\ballTasks\x12\x1e\n" +
 	"\blog_task\x18\x05 \x01(\x06H\x00R\alogTask\x88\x01\x01\x127\n" +
 	"\n" +
@@ -843,12 +915,16 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x19\n" +
 	"\bis_keyed\x18\x02 \x01(\bR\aisKeyed\x12\x1f\n" +
 	"\vis_stateful\x18\x03 \x01(\bR\n" +
-	"isStateful\"\xac\x05\n" +
+	"isStateful\"V\n" +
+	"\x0fDelegatedReport\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12/\n" +
+	"\x06report\x18\x02 \x01(\v2\x17.furrow.query.v1.ReportR\x06report\"\xfb\x05\n" +
 	"\x06Report\x12&\n" +
 	"\x0fdisk_used_bytes\x18\x01 \x01(\x03R\rdiskUsedBytes\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x02 \x01(\x03R\x11diskCapacityBytes\x121\n" +
 	"\x05tasks\x18\x03 \x03(\v2\x1b.furrow.query.v1.TaskStatusR\x05tasks\x12#\n" +
-	"\rhealthy_tasks\x18\x04 \x03(\x06R\fhealthyTasks\x12'\n" +
+	"\rhealthy_tasks\x18\x04 \x03(\x06R\fhealthyTasks\x12M\n" +
+	"\x11delegated_reports\x18n \x03(\v2 .furrow.query.v1.DelegatedReportR\x10delegatedReports\x12'\n" +
 	"\x04logs\x18\x05 \x01(\v2\x13.furrow.v1.TaskLogsR\x04logs\x12(\n" +
 	"\x10is_standby_ready\x18\x06 \x01(\bR\x0eisStandbyReady\x12B\n" +
 	"\rstart_outcome\x18F \x01(\v2\x1d.furrow.query.v1.StartOutcomeR\fstartOutcome\x129\n" +
@@ -906,42 +982,45 @@ func file_furrow_query_v1_query_proto_rawDescGZIP() []byte {
 	return file_furrow_query_v1_query_proto_rawDescData
 }
 
-var file_furrow_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_furrow_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_furrow_query_v1_query_proto_goTypes = []any{
 	(*Envelope)(nil),         // 0: furrow.query.v1.Envelope
 	(*Request)(nil),          // 1: furrow.query.v1.Request
 	(*StartCheck)(nil),       // 2: furrow.query.v1.StartCheck
 	(*StartOutcome)(nil),     // 3: furrow.query.v1.StartOutcome
-	(*Report)(nil),           // 4: furrow.query.v1.Report
-	(*ReplicaSet)(nil),       // 5: furrow.query.v1.ReplicaSet
-	(*TaskStatus)(nil),       // 6: furrow.query.v1.TaskStatus
-	(*v1.TaskLogCursor)(nil), // 7: furrow.v1.TaskLogCursor
-	(*v1.PipelineSpec)(nil),  // 8: furrow.v1.PipelineSpec
-	(*v1.TaskLogs)(nil),      // 9: furrow.v1.TaskLogs
-	(*v1.Spool)(nil),         // 10: furrow.v1.Spool
-	(taskstatuspb.Cause)(0),  // 11: furrow.taskstatus.v1.Cause
-	(*v1.Health)(nil),        // 12: furrow.v1.Health
-	(*v1.Consumer)(nil),      // 13: furrow.v1.Consumer
+	(*DelegatedReport)(nil),  // 4: furrow.query.v1.DelegatedReport
+	(*Report)(nil),           // 5: furrow.query.v1.Report
+	(*ReplicaSet)(nil),       // 6: furrow.query.v1.ReplicaSet
+	(*TaskStatus)(nil),       // 7: furrow.query.v1.TaskStatus
+	(*v1.TaskLogCursor)(nil), // 8: furrow.v1.TaskLogCursor
+	(*v1.PipelineSpec)(nil),  // 9: furrow.v1.PipelineSpec
+	(*v1.TaskLogs)(nil),      // 10: furrow.v1.TaskLogs
+	(*v1.Spool)(nil),         // 11: furrow.v1.Spool
+	(taskstatuspb.Cause)(0),  // 12: furrow.taskstatus.v1.Cause
+	(*v1.Health)(nil),        // 13: furrow.v1.Health
+	(*v1.Consumer)(nil),      // 14: furrow.v1.Consumer
 }
 var file_furrow_query_v1_query_proto_depIdxs = []int32{
 	1,  // 0: furrow.query.v1.Envelope.request:type_name -> furrow.query.v1.Request
-	4,  // 1: furrow.query.v1.Envelope.report:type_name -> furrow.query.v1.Report
-	7,  // 2: furrow.query.v1.Request.log_cursor:type_name -> furrow.v1.TaskLogCursor
+	5,  // 1: furrow.query.v1.Envelope.report:type_name -> furrow.query.v1.Report
+	8,  // 2: furrow.query.v1.Request.log_cursor:type_name -> furrow.v1.TaskLogCursor
 	2,  // 3: furrow.query.v1.Request.start_check:type_name -> furrow.query.v1.StartCheck
-	8,  // 4: furrow.query.v1.StartCheck.pipeline:type_name -> furrow.v1.PipelineSpec
-	6,  // 5: furrow.query.v1.Report.tasks:type_name -> furrow.query.v1.TaskStatus
-	9,  // 6: furrow.query.v1.Report.logs:type_name -> furrow.v1.TaskLogs
-	3,  // 7: furrow.query.v1.Report.start_outcome:type_name -> furrow.query.v1.StartOutcome
-	10, // 8: furrow.query.v1.Report.spools:type_name -> furrow.v1.Spool
-	5,  // 9: furrow.query.v1.Report.replica_sets:type_name -> furrow.query.v1.ReplicaSet
-	11, // 10: furrow.query.v1.TaskStatus.cause:type_name -> furrow.taskstatus.v1.Cause
-	12, // 11: furrow.query.v1.TaskStatus.health:type_name -> furrow.v1.Health
-	13, // 12: furrow.query.v1.TaskStatus.consumers:type_name -> furrow.v1.Consumer
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	9,  // 4: furrow.query.v1.StartCheck.pipeline:type_name -> furrow.v1.PipelineSpec
+	5,  // 5: furrow.query.v1.DelegatedReport.report:type_name -> furrow.query.v1.Report
+	7,  // 6: furrow.query.v1.Report.tasks:type_name -> furrow.query.v1.TaskStatus
+	4,  // 7: furrow.query.v1.Report.delegated_reports:type_name -> furrow.query.v1.DelegatedReport
+	10, // 8: furrow.query.v1.Report.logs:type_name -> furrow.v1.TaskLogs
+	3,  // 9: furrow.query.v1.Report.start_outcome:type_name -> furrow.query.v1.StartOutcome
+	11, // 10: furrow.query.v1.Report.spools:type_name -> furrow.v1.Spool
+	6,  // 11: furrow.query.v1.Report.replica_sets:type_name -> furrow.query.v1.ReplicaSet
+	12, // 12: furrow.query.v1.TaskStatus.cause:type_name -> furrow.taskstatus.v1.Cause
+	13, // 13: furrow.query.v1.TaskStatus.health:type_name -> furrow.v1.Health
+	14, // 14: furrow.query.v1.TaskStatus.consumers:type_name -> furrow.v1.Consumer
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_furrow_query_v1_query_proto_init() }
@@ -954,14 +1033,14 @@ func file_furrow_query_v1_query_proto_init() {
 		(*Envelope_Report)(nil),
 	}
 	file_furrow_query_v1_query_proto_msgTypes[1].OneofWrappers = []any{}
-	file_furrow_query_v1_query_proto_msgTypes[6].OneofWrappers = []any{}
+	file_furrow_query_v1_query_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_query_v1_query_proto_rawDesc), len(file_furrow_query_v1_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
