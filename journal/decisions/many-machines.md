@@ -63,3 +63,19 @@ The brief asks for this size. A rehearsal on 50 machines first checks the script
 
 The rehearsal passed, and leaves one question. Above 256 machines, their network sets up the path between two of them at its first packet, which can
 take seconds. Do those delays start false failovers, whose new paths start more? 300 machines answer that for a tenth of the cost.
+
+### Method
+
+Each machine has one core, and runs the release binary with default settings in one of 20 zones. The network adds a round trip of 30 ms, up to 20 ms of jitter
+and 1% loss, with packets of 1,500 bytes. A share of the machines also runs [recorders](independent-check.md), one pipeline of ten tasks each, with 6 messages a second
+(9 in the rehearsal), a status call every 5 s and a reconnection every 30 s. The machines' host injects the faults. A power cut drops unsynced writes; the machines with
+recorders get SIGKILL instead. Traffic passes through tunnels that take CPU time from the node, and processors differ by up to a factor of two, so timings are only indications.
+
+| Attempt | Commit | Faults | Outcome |
+| --- | --- | --- | --- |
+| 50 machines, 25 pipelines, 8 minutes | `cb4ad084` | 17 random kills; a pause, a partition, a one-way partition and 20% loss, of 3 nodes each; power cuts of one zone, of two, and of one with its disks; a partition in thirds; a power cut of all | All 115,141 messages arrived once and in order. The machines with five recorders were 95 to 99% busy, so later runs have three. |
+| 300 machines, 135 pipelines, 4 minutes | `4449c4d1` | A partition of one zone; a power cut of two; a partition in thirds; a power cut of all | The cluster formed in under 6 s. All 187,828 messages arrived once and in order. The delays of new paths started no cascade. |
+| 1,000 machines | `4449c4d1` | | Not started: at most 500 machines were available. |
+
+On 300 machines, the median latency was 340 ms, a node used 10% of its core, and the largest RSS was 75 MiB. The slowest message of the median pipeline took 0.6 s without
+faults, 0.9 s in the zone's partition, and 1.1 s in the power cut of two zones. Delivery resumed 6 to 10 s after the partition in thirds had healed, and 5 to 9 s after the restart of all nodes.
