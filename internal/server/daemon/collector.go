@@ -11,19 +11,21 @@ import (
 )
 
 const (
+	// highGCPercent applies to a small heap, whose garbage memoryBudgetBytes bounds, and to a busy node.
 	defaultGCPercent = 100
-	busyGCPercent    = 400
+	highGCPercent    = 400
 	// A node is busy from busyBytesPerSecond of allocation, several times what a saturated radio causes, until
 	// idleBytesPerSecond. The rate is measured over at least rateInterval, so that one snapshot has no effect.
 	busyBytesPerSecond = 160 << 20
 	idleBytesPerSecond = 40 << 20
 	rateInterval       = 500 * time.Millisecond
 
-	// memoryBudgetBytes is the runtime's share of 64 MiB. The resident part of the executable takes the rest.
-	memoryBudgetBytes = 36 << 20
-	// A live heap above largeHeapBytes does not fit in 64 MiB. At twice that size the limit no longer has an effect.
+	// memoryBudgetBytes is the runtime's share of 96 MiB. The resident part of the executable takes a third, and the rest is
+	// for bursts.
+	memoryBudgetBytes = 52 << 20
+	// A live heap above largeHeapBytes leaves too little of the budget for garbage. At twice that size the limit no longer has an effect.
 	largeHeapBytes = 32 << 20
-	// busyGarbageBytes keeps busyGCPercent from multiplying a heap that holds large messages.
+	// busyGarbageBytes keeps highGCPercent from multiplying a heap that holds large messages.
 	busyGarbageBytes = 128 << 20
 
 	// The collector may use maxCollectorShare of the CPU time, and toleratedExcessTime more in a burst. Each further
@@ -84,11 +86,14 @@ func (p *collectorPolicy) chooseSettings(sample heapSample) (percent int, limitB
 
 	usedBytes := sample.overheadBytes + sample.liveBytes
 	if p.isBusy {
-		return busyGCPercent, usedBytes + max(sample.liveBytes, busyGarbageBytes)
+		return highGCPercent, usedBytes + max(sample.liveBytes, busyGarbageBytes)
 	}
-	garbageBytes := max(sample.liveBytes/4, 2*(sample.liveBytes-largeHeapBytes))
+	garbageBytes := max(sample.liveBytes/2, 2*(sample.liveBytes-largeHeapBytes))
 	extraBytes := int64(max(0, p.excessTime-toleratedExcessTime)/excessTimePerMiB) << 20
-	return defaultGCPercent, max(memoryBudgetBytes, usedBytes+garbageBytes) + extraBytes
+	if percent = highGCPercent; sample.liveBytes > largeHeapBytes {
+		percent = defaultGCPercent
+	}
+	return percent, max(memoryBudgetBytes, usedBytes+garbageBytes) + extraBytes
 }
 
 type heapSample struct {

@@ -8,15 +8,21 @@ import (
 )
 
 func TestMemoryLimitFollowsLiveHeap(t *testing.T) {
-	for liveMiB, expectedMiB := range map[int64]int64{4: 36, 24: 36, 32: 46, 48: 86, 64: 134} {
+	for liveMiB, expectedMiB := range map[int64]int64{4: 52, 24: 52, 32: 54, 40: 66, 48: 86, 64: 134} {
 		_, limitBytes := new(collectorPolicy).chooseSettings(heapSample{liveBytes: liveMiB << 20, overheadBytes: 6 << 20})
 		require.Equal(t, expectedMiB<<20, limitBytes, "live heap of %d MiB", liveMiB)
 	}
 }
 
+func TestSmallHeapMayFillTheBudgetWithGarbage(t *testing.T) {
+	const liveBytes = 10 << 20
+	percent, limitBytes := new(collectorPolicy).chooseSettings(heapSample{liveBytes: liveBytes})
+	require.InDelta(t, limitBytes, liveBytes+liveBytes*percent/100, 4<<20)
+}
+
 func TestOnlySustainedAllocationRaisesGCPercent(t *testing.T) {
 	var policy collectorPolicy
-	var sample heapSample
+	sample := heapSample{liveBytes: 2 * largeHeapBytes}
 	for index, step := range []struct {
 		elapsed         time.Duration
 		allocatedMiB    int64
@@ -24,8 +30,8 @@ func TestOnlySustainedAllocationRaisesGCPercent(t *testing.T) {
 	}{
 		{50 * time.Millisecond, 50, defaultGCPercent},
 		{time.Second, 50, defaultGCPercent},
-		{time.Second, 500, busyGCPercent},
-		{time.Second, 100, busyGCPercent},
+		{time.Second, 500, highGCPercent},
+		{time.Second, 100, highGCPercent},
 		{time.Second, 10, defaultGCPercent},
 	} {
 		sample.time, sample.allocatedBytes = sample.time.Add(step.elapsed), sample.allocatedBytes+step.allocatedMiB<<20
