@@ -1,6 +1,8 @@
 package faultfs
 
 import (
+	"slices"
+
 	"furrow.example/furrow/internal/platform/vfs"
 )
 
@@ -22,7 +24,7 @@ func (f *FS) OpenCommitter(loop vfs.EventLoop) (vfs.Committer, error) {
 // StartCommit implements vfs.Committer. It must not overlap a Sync of the same file.
 func (c committer) StartCommit(commit vfs.Commit, done func(vfs.FileStatus, error)) {
 	target := commit.File.(*file)
-	if _, err := target.WriteAt(commit.Data, commit.Offset); err != nil {
+	if _, err := target.bufferWrite(commit.Data, commit.Offset, slices.Clip); err != nil {
 		c.loop.AfterFunc(0, func() { done(vfs.FileStatus{}, err) })
 		return
 	}

@@ -39,6 +39,11 @@ type file struct {
 }
 
 func (f *file) WriteAt(data []byte, offset int64) (int, error) {
+	return f.bufferWrite(data, offset, bytes.Clone)
+}
+
+// bufferWrite is WriteAt, and keeps retain(data) until the next Sync has ended.
+func (f *file) bufferWrite(data []byte, offset int64, retain func([]byte) []byte) (int, error) {
 	f.fs.mutex.Lock()
 	defer f.fs.mutex.Unlock()
 	growth := max(0, offset+int64(len(data))-f.size)
@@ -51,7 +56,7 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 			return 0, err
 		}
 	} else {
-		f.unsynced = append(f.unsynced, write{offset, bytes.Clone(data)})
+		f.unsynced = append(f.unsynced, write{offset, retain(data)})
 	}
 	f.fs.meter.WrittenBytes += int64(len(data))
 	f.size += growth
