@@ -3,6 +3,7 @@ package platform
 import (
 	"iter"
 	"slices"
+	"time"
 )
 
 // MaxValueBytes bounds one stored value. Larger values are stored as consecutive records.
@@ -91,6 +92,8 @@ type Store interface {
 	Delete(stream Stream, from, to uint64)
 	// Sync runs done when all earlier writes are durable. Callbacks run in call order and share fsyncs.
 	Sync(done func())
+	// SyncWithin is Sync with an fsync that may start up to maxDelay later, so that more calls share it.
+	SyncWithin(maxDelay time.Duration, done func())
 	// ListStreams returns the non-empty streams of space, sorted by ID.
 	ListStreams(space Space) []Stream
 	// ListIndexes returns the indexes of the records in stream, in increasing order.

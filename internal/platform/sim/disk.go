@@ -5,6 +5,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"time"
 
 	"furrow.example/furrow/internal/platform"
 )
@@ -115,6 +116,9 @@ type store struct {
 	unsynced  []func(*DiskImage)
 	waiting   []func()
 	isSyncing bool
+	// deadline is when the fsync for waiting must start.
+	deadline  time.Duration
+	syncAlarm *platform.Alarm
 
 	damageListeners map[platform.Space]func(platform.Stream, uint64)
 	// maxLiveBytes is the end of the reserve, which is fixed when the capacity changes to lastCapacityBytes.
@@ -122,7 +126,9 @@ type store struct {
 }
 
 func newStore(owner *process) *store {
-	return &store{DiskImage: owner.host.disk.clone(), process: owner, damageListeners: map[platform.Space]func(platform.Stream, uint64){}}
+	s := &store{DiskImage: owner.host.disk.clone(), process: owner, damageListeners: map[platform.Space]func(platform.Stream, uint64){}}
+	s.syncAlarm = platform.NewAlarm(owner, s.startSync)
+	return s
 }
 
 func (s *store) Put(stream platform.Stream, index uint64, value []byte) {
@@ -152,26 +158,37 @@ func (s *store) Usage() platform.DiskUsage {
 	return platform.DiskUsage{LiveBytes: s.liveBytes, CapacityBytes: capacityBytes, ReserveBytes: min(reserveBytes, max(0, s.maxLiveBytes-fullBytes))}
 }
 
-func (s *store) Sync(done func()) {
-	s.waiting = append(s.waiting, done)
-	if !s.isSyncing {
-		s.isSyncing = true
-		s.process.AfterFunc(0, s.startSync)
+func (s *store) Sync(done func()) { s.SyncWithin(0, done) }
+
+func (s *store) SyncWithin(maxDelay time.Duration, done func()) {
+	if len(s.unsynced) == 0 {
+		maxDelay = 0
+	}
+	if deadline := s.process.Now() + maxDelay; len(s.waiting) == 0 || deadline < s.deadline {
+		s.deadline = deadline
+	}
+	if s.waiting = append(s.waiting, done); !s.isSyncing {
+		s.syncAlarm.FireWithin(maxDelay)
 	}
 }
 
 func (s *store) startSync() {
 	callbacks, writeCount, delay := s.waiting, len(s.unsynced), s.process.host.SyncDelay
-	s.waiting = nil
+	s.waiting, s.isSyncing = nil, true
 	if writeCount == 0 {
 		delay = 0
+	} else {
+		s.process.host.SyncCount++
 	}
 	s.process.AfterFunc(delay, func() {
 		s.persist(writeCount)
 		for _, done := range callbacks {
 			done()
 		}
-		if s.isSyncing = len(s.waiting) > 0; s.isSyncing {
+		s.isSyncing = false
+		if remaining := s.deadline - s.process.Now(); len(s.waiting) > 0 && remaining > 0 {
+			s.syncAlarm.Reset(remaining)
+		} else if len(s.waiting) > 0 {
 			s.startSync()
 		}
 	})

@@ -3,6 +3,7 @@ package wal
 import (
 	"context"
 	"fmt"
+	"time"
 )
 
 // maxRetainedBufferBytes is the largest buffer that a batch keeps for reuse while it uses under a quarter of it.
@@ -16,6 +17,8 @@ type batch struct {
 	extents []extent
 	// callbacks run when the batch is durable. Only the event loop uses them.
 	callbacks []func()
+	// deadline is when the commit must start, if there are callbacks.
+	deadline time.Duration
 	// payloadBytes counts the new values in repairable spaces, until it exceeds maxUncheckedPayloadBytes.
 	// followsCompactableGarbage is Store.isWorthCompacting at that time.
 	payloadBytes              int

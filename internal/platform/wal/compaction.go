@@ -10,6 +10,18 @@ import (
 // compaction copies about two bytes for each byte that it frees.
 const capacityPercent = 75
 
+const (
+	// A segment is cheap to copy if at most 1/cheapCopyDivisor of it is live.
+	cheapCopyDivisor = 16
+	// To wait for that, the log keeps more garbage: at most maxExcessBytes, which a start must read, and 1/maxExcessDivisor
+	// of the limit.
+	maxExcessBytes   = 64 << 20
+	maxExcessDivisor = 8
+	// A new file must be prewritten, which pays only under a lasting load. So that garbage takes only spare files, and
+	// 1/growthDivisor of what compaction has copied.
+	growthDivisor = 4
+)
+
 // Usage implements platform.Store.
 func (s *Store) Usage() platform.DiskUsage {
 	segmentBytes, garbageBytes := s.pool.segmentBytes, s.countCollectableBytes()
@@ -79,10 +91,21 @@ func (s *Store) countGarbageBytes() int64 {
 
 func (s *Store) countCollectableBytes() int64 { return max(0, s.countGarbageBytes()-s.paddingBytes) }
 
-// isWorthCompacting holds when the log is mostly garbage, or when files are running out and one can be gained.
+// isWorthCompacting holds when files are running out and one can be gained, or when the log is mostly garbage and waiting
+// would save little.
 func (s *Store) isWorthCompacting() bool {
 	garbageBytes, segmentBytes := s.countCollectableBytes(), s.pool.segmentBytes
-	return len(s.segments) > 1 && garbageBytes > segmentBytes && (s.isShortOfFiles() || garbageBytes > s.index.liveBytes+2*segmentBytes)
+	excessBytes := garbageBytes - s.index.liveBytes - 2*segmentBytes
+	return len(s.segments) > 1 && garbageBytes > segmentBytes && (s.isShortOfFiles() || excessBytes > 0 && !s.shouldAwaitDeletions(excessBytes))
+}
+
+// shouldAwaitDeletions holds while the oldest segment is expensive to copy, and a longer log is cheap. Most entries are
+// trimmed within a minute, and then need no copy. See journal/decisions/flash-writes.md.
+func (s *Store) shouldAwaitDeletions(excessBytes int64) bool {
+	oldest := s.segments[0]
+	return oldest.liveBytes > oldest.header.FileBytes/cheapCopyDivisor &&
+		excessBytes < min(maxExcessBytes, s.pool.targetBytes.Load()/maxExcessDivisor) &&
+		(excessBytes < s.stats.CompactedBytes/growthDivisor || s.pool.countSpares() > reserveSegments)
 }
 
 // copyOldestSegment appends its live records again, until it has copied maxBytes.
@@ -104,7 +127,7 @@ func (s *Store) releaseOldestSegment() {
 	s.segments = s.segments[1:]
 	s.fileBytes, s.releasingBytes = s.fileBytes-oldest.header.FileBytes, s.releasingBytes+oldest.header.FileBytes
 	s.appendRecord(record{kind: kindRelease, index: s.segments[0].header.Sequence})
-	s.syncAppended(func() {
+	s.syncAppended(0, func() {
 		s.releasingBytes -= oldest.header.FileBytes
 		s.pool.returnFile(oldest.file, !oldest.isDamaged)
 	})

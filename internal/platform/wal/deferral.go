@@ -93,7 +93,9 @@ func (s *Store) writeRecord(written record) {
 func (s *Store) applyRecord(applied record) {
 	if applied.kind == kindPut {
 		s.countPayload(applied)
-		s.index.put(applied.stream, s.appendRecord(applied))
+		stored := s.appendRecord(applied)
+		s.index.put(applied.stream, stored)
+		s.cache.addRecord(applied, stored, s.options.CacheBytes)
 	} else if s.index.deleteRange(applied.stream, applied.index, byteOrder.Uint64(applied.value)) {
 		s.appendRecord(applied)
 	}
@@ -112,7 +114,7 @@ func (s *Store) resumeDeferredWrites() {
 	for ; len(s.deferred.queue) > 0; s.deferred.removeOldest() {
 		switch call := s.deferred.queue[0]; {
 		case call.done != nil:
-			s.syncAppended(call.done)
+			s.syncAppended(0, call.done)
 		case s.mustWaitForFiles(call.record):
 			return
 		default:

@@ -25,8 +25,9 @@ const (
 	freeSpaceInterval = time.Second
 	// fileWarningInterval is how often a commit that waits for a file is logged.
 	fileWarningInterval = 10 * time.Second
-	// A spare beyond the reserve is removed when the store has not needed it for a whole spareLifetime.
-	spareLifetime = 30 * time.Second
+	// A spare beyond the reserve is removed when the store has not needed it for a whole spareLifetime. That spans several
+	// intervals between checkpoints, with which the length of the log varies.
+	spareLifetime = 5 * time.Minute
 	// prewriteBytes is one page. Larger writes make Linux cache the file in larger folios, and every commit then
 	// dirties a whole folio.
 	prewriteBytes = 4 << 10

@@ -13,6 +13,8 @@ type segment struct {
 	encodedHeader []byte
 	// usedBytes includes the bytes that are still buffered, but not the padding of the last batch.
 	usedBytes int64
+	// liveBytes is the part of usedBytes that live records take.
+	liveBytes int64
 	// summaryBytes is the part of usedBytes that batch summaries take.
 	summaryBytes int64
 	// isDamaged makes the scrub release the segment, and keeps its file from being reused.
@@ -108,6 +110,7 @@ func (x *recordIndex) listDamaged() iter.Seq2[platform.Stream, uint64] {
 // countLocation adds counted to the totals if sign is 1, and removes it if sign is -1.
 func (x *recordIndex) countLocation(counted location, sign int64) {
 	x.liveBytes += sign * int64(counted.size)
+	counted.segment.liveBytes += sign * int64(counted.size)
 	if counted.isDamaged() {
 		x.damagedCount += sign
 	}

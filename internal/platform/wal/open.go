@@ -36,6 +36,8 @@ type Options struct {
 	LimitBytes int64
 	// MaxFileCount, if not 0, bounds the number of open files at that size.
 	MaxFileCount int
+	// CacheBytes bounds the latest log entries that Get returns from memory.
+	CacheBytes int
 	// Owner identifies the node and its cluster. A directory that another owner wrote is refused.
 	Owner uint64
 	Clock platform.Clock

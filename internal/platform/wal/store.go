@@ -40,6 +40,7 @@ type Store struct {
 	// paddingBytes is the garbage that remained after a compaction of all segments, while files are short.
 	paddingBytes int64
 	deferred     deferredWrites
+	cache        valueCache
 
 	// open collects writes, while writing is being committed or is empty.
 	open, writing *batch
@@ -105,6 +106,9 @@ func (s *Store) Get(stream platform.Stream, index uint64) (value []byte, found b
 	if !found {
 		return nil, false
 	}
+	if value, found = s.cache.findValue(source); found {
+		return value, true
+	}
 	stored := s.readRecord(stream, source)
 	if stored.kind == kindDamaged && !stream.Space.IsRepairable() {
 		panic(abortedRead{})
@@ -150,22 +154,32 @@ func (s *Store) IterateIndexes(stream platform.Stream) iter.Seq[uint64] {
 }
 
 // Sync implements platform.Store.
-func (s *Store) Sync(done func()) {
+func (s *Store) Sync(done func()) { s.SyncWithin(0, done) }
+
+// SyncWithin implements platform.Store.
+func (s *Store) SyncWithin(maxDelay time.Duration, done func()) {
 	if len(s.deferred.queue) > 0 {
 		s.deferred.queue = append(s.deferred.queue, &deferredCall{done: done})
 	} else {
-		s.syncAppended(done)
+		s.syncAppended(maxDelay, done)
 	}
 }
 
-// syncAppended is Sync without the deferred writes.
-func (s *Store) syncAppended(done func()) {
+// syncAppended is SyncWithin without the deferred writes.
+func (s *Store) syncAppended(maxDelay time.Duration, done func()) {
 	if len(s.open.data) == 0 && len(s.open.callbacks) == 0 && len(s.writing.data) > 0 {
 		s.writing.callbacks = append(s.writing.callbacks, done)
 		return
 	}
-	s.open.callbacks = append(s.open.callbacks, done)
-	s.commitAlarm.FireWithin(0)
+	if len(s.open.data) == 0 {
+		maxDelay = 0
+	}
+	if deadline := s.options.Clock.Now() + maxDelay; len(s.open.callbacks) == 0 || deadline < s.open.deadline {
+		s.open.deadline = deadline
+	}
+	if s.open.callbacks = append(s.open.callbacks, done); len(s.writing.data) == 0 { // Otherwise finishCommit sets the alarm.
+		s.commitAlarm.FireWithin(maxDelay)
+	}
 }
 
 func (s *Store) appendRecord(appended record) location {
@@ -251,9 +265,12 @@ func (s *Store) finishCommit() {
 	s.pool.recordUsage(s.index.liveBytes, s.fileBytes+s.releasingBytes)
 	s.resumeDeferredWrites()
 	s.compactSegments()
-	if len(s.open.callbacks) > 0 || len(s.open.data) >= unsyncedBytes {
+	switch {
+	case len(s.open.data) >= unsyncedBytes:
 		s.commitAlarm.FireWithin(0)
-	} else if len(s.open.data) > 0 {
+	case len(s.open.callbacks) > 0:
+		s.commitAlarm.FireWithin(max(0, s.open.deadline-s.options.Clock.Now()))
+	case len(s.open.data) > 0:
 		s.commitAlarm.FireWithin(unsyncedDelay)
 	}
 }

@@ -142,6 +142,7 @@ func (d *Daemon) openStore() (err error) {
 		Directory:    filepath.Join(d.config.DataDirectory, WALDirectoryName),
 		LimitBytes:   d.config.DiskLimit,
 		MaxFileCount: descriptorLimit / 2, // The others are for tasks and clients.
+		CacheBytes:   walCacheBytes,
 		Owner:        xxhash.Sum64String(d.credentials.Trust().ClusterID() + "/" + d.credentials.Name()),
 		Clock:        d.Loop,
 		Post:         d.Loop.Post,

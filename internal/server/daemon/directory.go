@@ -17,6 +17,9 @@ import (
 // WALDirectoryName is the subdirectory of the data directory that holds the WAL.
 const WALDirectoryName = "wal"
 
+// walCacheBytes holds the entries of two seconds at the rate of a typical node.
+const walCacheBytes = 1536 << 10
+
 // The other entries of the data directory. None of them holds durable data.
 const (
 	artifactDirectoryName = "artifacts"

@@ -36,9 +36,16 @@ func NewTimedStore(env platform.Env) *TimedStore {
 }
 
 // Sync implements platform.Store.
-func (s *TimedStore) Sync(done func()) {
-	s.syncStartTimes = append(s.syncStartTimes, s.clock.Now())
-	s.Store.Sync(func() {
+func (s *TimedStore) Sync(done func()) { s.SyncWithin(0, done) }
+
+// SyncWithin implements platform.Store. The call is timed from the end of maxDelay, which is not the disk's doing.
+func (s *TimedStore) SyncWithin(maxDelay time.Duration, done func()) {
+	startTime := s.clock.Now() + maxDelay
+	s.syncStartTimes = append(s.syncStartTimes, startTime)
+	for index := len(s.syncStartTimes) - 2; index >= 0 && s.syncStartTimes[index] > startTime; index-- {
+		s.syncStartTimes[index] = startTime // The earlier calls share this fsync.
+	}
+	s.Store.SyncWithin(maxDelay, func() {
 		if serviceTime := s.measureServiceTime(); serviceTime > toleratedSyncTime || s.syncStartTimes[0] >= s.lastSyncEndTime { // One fsync may end many calls.
 			s.lastServiceTime = serviceTime
 		}
@@ -53,7 +60,7 @@ func (s *TimedStore) measureServiceTime() time.Duration {
 	if len(s.syncStartTimes) == 0 {
 		return 0
 	}
-	return s.clock.Now() - max(s.syncStartTimes[0], s.lastSyncEndTime)
+	return max(0, s.clock.Now()-max(s.syncStartTimes[0], s.lastSyncEndTime))
 }
 
 // measureSyncDuration returns the duration of the running fsync, or of the last one if that was longer.

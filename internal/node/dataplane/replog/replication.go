@@ -85,7 +85,7 @@ func (l *Log) replicateTail() {
 		l.needsSync = false
 		l.marks.NoteWrite()
 		stored := slices.Clone(l.localExtents())
-		l.env.Store.Sync(func() {
+		l.env.Store.SyncWithin(l.chooseSyncDelay(), func() {
 			l.synced = stored
 			l.scheduleAdvance()
 		})

@@ -3,6 +3,7 @@ package replog
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
@@ -30,6 +31,7 @@ type server struct {
 	witnesses *witness.Store
 	collector *collector
 	marks     DiskMarks
+	pacer     syncPacer
 }
 
 // request identifies the owner that sent a message.
@@ -124,7 +126,8 @@ func (s *server) serveWrite(origin request, write *replogpb.Write) {
 	if class != platform.ClassUrgent {
 		class = platform.ClassData
 	}
-	s.replyAfterSync(origin, class, &replogpb.Message{Body: &replogpb.Message_WriteReply{WriteReply: reply}})
+	message := &replogpb.Message{Body: &replogpb.Message_WriteReply{WriteReply: reply}}
+	s.replyAfterDelayedSync(origin, class, s.pacer.chooseFollowerDelay(origin.from, write), message)
 }
 
 // serveRead ignores the fence epoch: the request names immutable content.
@@ -240,8 +243,12 @@ func (s *server) sendRejection(origin request, rejection *replogpb.Rejection) {
 }
 
 func (s *server) replyAfterSync(origin request, class platform.Class, reply *replogpb.Message) {
+	s.replyAfterDelayedSync(origin, class, 0, reply)
+}
+
+func (s *server) replyAfterDelayedSync(origin request, class platform.Class, maxDelay time.Duration, reply *replogpb.Message) {
 	s.marks.NoteWrite()
-	s.env.Store.Sync(func() { s.sendReply(origin, class, reply) })
+	s.env.Store.SyncWithin(maxDelay, func() { s.sendReply(origin, class, reply) })
 }
 
 func (s *server) sendReply(origin request, class platform.Class, reply *replogpb.Message) {

@@ -1,0 +1,61 @@
+package replog
+
+import (
+	"time"
+
+	"furrow.example/furrow/internal/base/decay"
+	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
+	"furrow.example/furrow/internal/platform"
+)
+
+// Each fsync costs CPU time and wears the flash by up to a page more than its data. So the fsyncs of ordinary entries wait for
+// each other, for a part of the round trip that their commit needs anyway. See journal/decisions/flash-writes.md.
+const (
+	// A follower waits for 1/followerDelayDivisor of the round trip to the owner, which delays the commit.
+	followerDelayDivisor = 4
+	maxFollowerSyncDelay = 10 * time.Millisecond
+	// An owner's fsync delays nothing if it starts before those of its followers have been answered.
+	maxOwnerSyncDelay = 40 * time.Millisecond
+	// minSharedSyncPercent is how many other writes must be expected within a delay, in percent.
+	minSharedSyncPercent = 50
+)
+
+// syncPacer chooses the delays of a node's fsyncs.
+type syncPacer struct {
+	env platform.Env
+	// recentPercent counts each recent write as 100.
+	recentPercent decay.Sum
+}
+
+// chooseFollowerDelay returns the delay for a write that owner has sent. Repairs and recoveries have none.
+func (p *syncPacer) chooseFollowerDelay(owner string, write *replogpb.Write) time.Duration {
+	if platform.Class(write.Class) != platform.ClassData || write.IsPreparation || write.Manifest != nil {
+		return 0
+	}
+	return p.admitDelay(min(p.env.Network.RoundTripTime(owner)/followerDelayDivisor, maxFollowerSyncDelay))
+}
+
+// chooseSyncDelay returns the delay for the local replica. A recovery has none.
+func (l *Log) chooseSyncDelay() time.Duration {
+	if l.phase != phaseOpen {
+		return 0
+	}
+	delay := maxOwnerSyncDelay
+	for _, f := range l.listRequiredFollowers() {
+		if f.urgentBytes > 0 {
+			return 0
+		}
+		delay = min(delay, l.env.Network.RoundTripTime(f.member.Name)*3/4)
+	}
+	return l.service.server.pacer.admitDelay(delay)
+}
+
+// admitDelay counts a write, and returns 0 if delay would rarely save an fsync.
+func (p *syncPacer) admitDelay(delay time.Duration) time.Duration {
+	const percent = 100
+	p.recentPercent.Add(percent, p.env.Clock.Now())
+	if time.Duration(p.recentPercent.Value()-percent)*delay < minSharedSyncPercent*decay.TimeConstant {
+		return 0
+	}
+	return delay
+}
