@@ -78,7 +78,7 @@ var catalog = []defect{
 	{
 		name:     "P1 acknowledge before fsync",
 		file:     "internal/node/dataplane/replog/server.go",
-		original: "s.env.Store.Sync(func() { s.sendReply(origin, class, reply) })",
+		original: "s.env.Store.SyncWithin(maxDelay, func() { s.sendReply(origin, class, reply) })",
 		mutated:  "s.sendReply(origin, class, reply); s.env.Store.Sync(func() {})",
 		check:    check{"internal/testing/simulator", randomTrials, "P1: message .* was acknowledged with [12] synced copies"},
 	},
