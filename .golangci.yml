@@ -46,6 +46,8 @@ linters:
       forbid:
         - pattern: ^time\.(Now|Since|Sleep|After|AfterFunc|NewTimer|NewTicker)$
           msg: state machines read time from platform.Clock
+    misspell:
+      ignore-rules: [mosquitto]
   exclusions:
     presets: [std-error-handling]
     rules:

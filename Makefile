@@ -84,10 +84,10 @@ test-deterministic-386:
 test-simulator-race:
 	FURROW_SIM_SEEDS=4 $(GO_TEST) -race -run RandomFaults ./internal/testing/simulator
 
-test-unit:
+test-unit: test-packages
 	@$(GO_TEST) -race $(UNIT_PACKAGES)
 
-test-unit-386:
+test-unit-386: test-packages
 	@$(GO_TEST_386) $(UNIT_PACKAGES)
 
 # The results of the process tests are not cached, because the cache does not track the sources of a program that a test

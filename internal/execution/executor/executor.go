@@ -108,6 +108,9 @@ type Step struct {
 	Store EntryStore
 	// Entries is, for a Backend, the state of a keyed task after all the steps that it has reported.
 	Entries EntryReader
+	// OnInput is set for the step of a source, which calls it when another step may find input. It runs on the event loop,
+	// and an Instance replaces it with a function that any goroutine may call.
+	OnInput func()
 
 	// addSimulatedTime is nil outside the simulator.
 	addSimulatedTime func(time.Duration)
@@ -116,8 +119,10 @@ type Step struct {
 // Result is the effect of one step. That of a replayed step has only Evidence and the keys of Outputs.
 type Result struct {
 	Outputs []Output
-	Timers  []TimerChange
-	Records []Record
+	// DeadLetters holds what a connector, or its external system, has refused for good.
+	DeadLetters []Output
+	Timers      []TimerChange
+	Records     []Record
 	// Writes is sorted by name, without duplicates.
 	Writes   []EntryWrite
 	Evidence Evidence

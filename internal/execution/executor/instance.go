@@ -129,6 +129,10 @@ func (i *instance) callWithTimeout(done func(error), call func(watchdog) error) 
 }
 
 func (i *instance) Process(steps []Step, done func([]Result, error)) {
+	if len(steps) > 0 && steps[0].OnInput != nil {
+		onInput := steps[0].OnInput
+		steps[0].OnInput = func() { i.postCallback(onInput) }
+	}
 	i.enqueueCall(func() {
 		if len(steps) == 0 || steps[0].Store == nil {
 			i.processBatch(steps, nil, done)

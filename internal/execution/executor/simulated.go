@@ -16,7 +16,12 @@ const simulatedCallTime = 200 * time.Microsecond
 // NewSimulatedLauncher returns a deterministic Launcher that runs the handlers of registry on the event loop itself.
 // The real file of a large SnapshotBuffer takes no virtual time.
 func NewSimulatedLauncher(clock platform.Clock, registry task.Registry) Launcher {
-	return &simulatedLauncher{clock: clock, newBackend: NewInProcessFactory(registry)}
+	return NewSimulatedBackendLauncher(clock, NewInProcessFactory(registry))
+}
+
+// NewSimulatedBackendLauncher is NewSimulatedLauncher for any backends that do not block.
+func NewSimulatedBackendLauncher(clock platform.Clock, newBackend BackendFactory) Launcher {
+	return &simulatedLauncher{clock: clock, newBackend: newBackend}
 }
 
 type simulatedLauncher struct {

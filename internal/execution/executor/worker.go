@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/spec"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
@@ -30,6 +31,9 @@ func (l *workerLauncher) Launch(id ident.TaskID, pipeline *furrowv1.PipelineSpec
 		directory = ""
 	}
 	timeout := time.Duration(stage.TimeoutMs) * time.Millisecond
+	if spec.IsConnector(stage) { // It applies the timeout to each request, and then waits without using an attempt.
+		timeout = 0
+	}
 	return startInstance(&worker{post: l.post, timeout: timeout}, l.newBackend(id, pipeline), directory, ready)
 }
 

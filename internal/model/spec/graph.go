@@ -27,11 +27,11 @@ func ListReaders(pipeline *furrowv1.PipelineSpec, stageIndex int) []int {
 	return selectStages(pipeline, func(index int) bool { return slices.Contains(pipeline.Stages[index].Inputs, name) })
 }
 
-// ListSources returns the indexes of the stages without inputs, which receive published messages.
+// ListSources returns the indexes of the stages without inputs or a source connector, which receive published messages.
 func ListSources(pipeline *furrowv1.PipelineSpec) []int {
 	return selectStages(pipeline, func(index int) bool {
 		stage := pipeline.Stages[index]
-		return len(stage.Inputs) == 0 && !IsRetired(stage) || IsEntry(stage)
+		return len(stage.Inputs) == 0 && stage.Source == nil && !IsRetired(stage) || IsEntry(stage)
 	})
 }
 

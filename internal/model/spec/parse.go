@@ -65,7 +65,7 @@ func Parse(source []byte) (*File, error) {
 
 var stageKeys = []string{
 	"name", "inputs", "handler", "command", "artifact", "artifacts", "parallelism", "constraints", "resources", "standby", "config",
-	"checkpoint", "max_attempts", "retry_delay", "on_failure", "timeout", "replays_revision", "placement", "secrets",
+	"checkpoint", "max_attempts", "retry_delay", "on_failure", "timeout", "replays_revision", "placement", "secrets", "source", "sink",
 }
 
 func (f *File) addStage(stage fields) {
@@ -91,6 +91,7 @@ func (f *File) addStage(stage fields) {
 	addPlacement(stage, parsed)
 	f.addArtifacts(stage, parsed)
 	f.addSecrets(stage, parsed)
+	addConnector(stage, parsed)
 }
 
 // parseField converts the value of key. A missing key gives the zero value.

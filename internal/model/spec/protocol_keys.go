@@ -9,6 +9,10 @@ func FindProtocol4Key(stage *furrowv1.StageSpec) string {
 		return "artifacts"
 	case len(stage.GetSecrets()) > 0:
 		return "secrets"
+	case stage.GetSource() != nil:
+		return "source"
+	case stage.GetSink() != nil:
+		return "sink"
 	case IsPerNode(stage):
 		return "placement"
 	case len(stage.GetConstraintLists()) > 0:

@@ -22,9 +22,12 @@ func CheckUpdate(current, updated *furrowv1.PipelineSpec, discardedStages []stri
 	for _, before := range current.Stages {
 		loss, ignoresKeyed := "", false
 		switch after := GetStage(updated, before.Name); {
+		case before.Source != nil: // Its entries only describe what it has read.
 		case after == nil && !slices.Contains(discardedStages, before.Name):
 			loss = fmt.Sprintf("its removal would discard the state of its tasks, which needs --discard-state %s", before.Name)
 		case after == nil:
+		case before.Sink == nil && after.Sink != nil:
+			loss = "it becomes a sink, which would lose the state of its tasks"
 		case before.Handler != after.Handler:
 			loss = fmt.Sprintf("handler changes from %q to %q, which would lose the state of its tasks", before.Handler, after.Handler)
 		case before.Parallelism != after.Parallelism:
@@ -58,6 +61,10 @@ func CheckRewiring(current, updated *furrowv1.PipelineSpec) error {
 		if (len(before.Inputs) == 0) != (len(after.Inputs) == 0) {
 			return errcode.New(errcode.InvalidSpec, "stage %q: inputs change from %v to %v, but the positions of producers cannot move "+
 				"to another stage; add a source stage with another name instead", before.Name, before.Inputs, after.Inputs)
+		}
+		if (before.Source != nil || after.Source != nil) && DescribeConnector(before) != DescribeConnector(after) {
+			return errcode.New(errcode.InvalidSpec, "stage %q: the kind of its source changes, but the record of what it has read cannot; "+
+				"add a stage with another name instead", before.Name)
 		}
 		// Each sender switches at its own time, so two senders would not agree on the first message for the stage.
 		previous, next := listKeptSenders(current, before, updated), listKeptSenders(updated, after, current)
@@ -98,7 +105,7 @@ func HasSameGraph(first, second *furrowv1.PipelineSpec) bool {
 // HasSameCode reports whether two specs of a stage compute the same state from the same steps.
 func HasSameCode(first, second *furrowv1.StageSpec) bool {
 	return first.GetHandler() == second.GetHandler() && slices.Equal(first.GetCommand(), second.GetCommand()) &&
-		hasSameArtifacts(first, second) && maps.Equal(first.GetConfig(), second.GetConfig())
+		hasSameArtifacts(first, second) && maps.Equal(first.GetConfig(), second.GetConfig()) && hasSameConnector(first, second)
 }
 
 // CheckReplayedRevisions returns INVALID_SPEC if a stage would replay the steps of code that has yet to run.

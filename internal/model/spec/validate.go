@@ -139,6 +139,9 @@ func checkEdges(pipeline *furrowv1.PipelineSpec, stageIndex int) *violation {
 		if _, found := FindStage(pipeline, input); !found {
 			return newViolation("inputs", "input %.80q is not a stage of this pipeline (names are case-sensitive)", input)
 		}
+		if GetStage(pipeline, input).GetSink() != nil {
+			return newViolation("inputs", "input %q is a sink, which emits nothing; read its inputs instead", input)
+		}
 		if slices.Contains(stage.Inputs[:index], input) {
 			return newViolation("inputs", "input %q is listed twice", input)
 		}
@@ -148,10 +151,12 @@ func checkEdges(pipeline *furrowv1.PipelineSpec, stageIndex int) *violation {
 
 func checkCode(stage *furrowv1.StageSpec) *violation {
 	switch hasHandler, hasCommand := stage.Handler != "", len(stage.Command) > 0; {
+	case IsConnector(stage):
+		return normalizeConnector(stage)
 	case hasHandler && hasCommand:
 		return newViolation("command", "handler and command exclude each other")
 	case !hasHandler && !hasCommand:
-		return newViolation("handler", "either handler or command is required")
+		return newViolation("handler", "either handler or command is required, or a source or a sink")
 	case hasCommand && stage.Command[0] == "":
 		return newViolation("command", "the program name in command is empty")
 	}

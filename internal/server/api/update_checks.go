@@ -132,7 +132,7 @@ func (s *server) checkCodeKind(ctx context.Context, current *controlstate.Pipeli
 // to need a correction.
 func (s *server) listKeptStages(ctx context.Context, current *controlstate.Pipeline, definition *furrowv1.PipelineSpec) (kept []uint32, _ error) {
 	for stageIndex, stage := range current.Spec.GetStages() {
-		if !spec.IsRetired(stage) || stage.GetHandler() == "" && len(stage.GetCommand()) == 0 || spec.GetStage(definition, spec.GetDefinedName(stage)) == nil {
+		if !spec.IsRetired(stage) || !spec.HasCode(stage) || spec.GetStage(definition, spec.GetDefinedName(stage)) == nil {
 			continue
 		}
 		table, err := s.describeTasks(ctx, []*controlstate.Pipeline{current}, &querypb.Request{Pipeline: uint64(current.ID)})

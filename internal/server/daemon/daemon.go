@@ -187,7 +187,7 @@ func (d *Daemon) startNode() (err error) {
 	}
 	inProcess := executor.NewInProcessFactory(config.Handlers)
 	launcher := executor.IsolatingLauncher{
-		Launcher: newLauncher(subprocess.NewFactory(subprocesses, inProcess)),
+		Launcher: newLauncher(d.addConnectors(taskLogs, subprocess.NewFactory(subprocesses, inProcess))),
 		Isolated: newLauncher(subprocess.NewHandlerFactory(subprocesses, inProcess)), Handlers: subprocess.ListServedHandlers(),
 	}
 	cpuCount, memoryBytes := measureCapacity()

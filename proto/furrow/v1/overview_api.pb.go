@@ -480,12 +480,14 @@ func (x *PipelineDetail) GetSecrets() []*Secret {
 }
 
 type StageSummary struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Inputs        []string               `protobuf:"bytes,2,rep,name=inputs,proto3" json:"inputs,omitempty"`
-	Parallelism   uint32                 `protobuf:"varint,3,opt,name=parallelism,proto3" json:"parallelism,omitempty"`
-	Activity      *Activity              `protobuf:"bytes,4,opt,name=activity,proto3" json:"activity,omitempty"`
-	Health        *Health                `protobuf:"bytes,5,opt,name=health,proto3" json:"health,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Inputs      []string               `protobuf:"bytes,2,rep,name=inputs,proto3" json:"inputs,omitempty"`
+	Parallelism uint32                 `protobuf:"varint,3,opt,name=parallelism,proto3" json:"parallelism,omitempty"`
+	Activity    *Activity              `protobuf:"bytes,4,opt,name=activity,proto3" json:"activity,omitempty"`
+	Health      *Health                `protobuf:"bytes,5,opt,name=health,proto3" json:"health,omitempty"`
+	// The source or sink of the stage, such as "mqtt source", if it has one.
+	Connector     string `protobuf:"bytes,230,opt,name=connector,proto3" json:"connector,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,6 +555,13 @@ func (x *StageSummary) GetHealth() *Health {
 		return x.Health
 	}
 	return nil
+}
+
+func (x *StageSummary) GetConnector() string {
+	if x != nil {
+		return x.Connector
+	}
+	return ""
 }
 
 // Event is a change of one node, with the tasks that left the node because of it.
@@ -817,13 +826,14 @@ const file_furrow_v1_overview_api_proto_rawDesc = "" +
 	"\x06stages\x18\x04 \x03(\v2\x17.furrow.v1.StageSummaryR\x06stages\x12+\n" +
 	"\x05tasks\x18\x05 \x03(\v2\x15.furrow.v1.TaskStatusR\x05tasks\x12)\n" +
 	"\x06health\x18\x06 \x01(\v2\x11.furrow.v1.HealthR\x06health\x12,\n" +
-	"\asecrets\x18\xf0\x01 \x03(\v2\x11.furrow.v1.SecretR\asecrets\"\xb8\x01\n" +
+	"\asecrets\x18\xf0\x01 \x03(\v2\x11.furrow.v1.SecretR\asecrets\"\xd7\x01\n" +
 	"\fStageSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06inputs\x18\x02 \x03(\tR\x06inputs\x12 \n" +
 	"\vparallelism\x18\x03 \x01(\rR\vparallelism\x12/\n" +
 	"\bactivity\x18\x04 \x01(\v2\x13.furrow.v1.ActivityR\bactivity\x12)\n" +
-	"\x06health\x18\x05 \x01(\v2\x11.furrow.v1.HealthR\x06health\"\xfa\x03\n" +
+	"\x06health\x18\x05 \x01(\v2\x11.furrow.v1.HealthR\x06health\x12\x1d\n" +
+	"\tconnector\x18\xe6\x01 \x01(\tR\tconnector\"\xfa\x03\n" +
 	"\x05Event\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x04R\x05ageMs\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x12\n" +

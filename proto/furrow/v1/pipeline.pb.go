@@ -265,7 +265,7 @@ func (x *TaskGroup) GetIsDeleted() bool {
 	return false
 }
 
-// StageSpec defines one stage. Exactly one of handler and command is set.
+// StageSpec defines one stage. Exactly one of handler, command, source and sink is set.
 type StageSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -275,6 +275,9 @@ type StageSpec struct {
 	Handler string `protobuf:"bytes,3,opt,name=handler,proto3" json:"handler,omitempty"`
 	// The program and arguments of a subprocess task.
 	Command []string `protobuf:"bytes,4,rep,name=command,proto3" json:"command,omitempty"`
+	// A connector that reads or writes an external system. Both require protocol version 4.
+	Source *SourceSpec `protobuf:"bytes,230,opt,name=source,proto3" json:"source,omitempty"`
+	Sink   *SinkSpec   `protobuf:"bytes,231,opt,name=sink,proto3" json:"sink,omitempty"`
 	// The hash of the uploaded artifact in which command runs. It excludes artifacts.
 	Artifact string `protobuf:"bytes,5,opt,name=artifact,proto3" json:"artifact,omitempty"`
 	// The uploaded artifacts of which the working directory of command consists. It requires protocol version 4.
@@ -371,6 +374,20 @@ func (x *StageSpec) GetHandler() string {
 func (x *StageSpec) GetCommand() []string {
 	if x != nil {
 		return x.Command
+	}
+	return nil
+}
+
+func (x *StageSpec) GetSource() *SourceSpec {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *StageSpec) GetSink() *SinkSpec {
+	if x != nil {
+		return x.Sink
 	}
 	return nil
 }
@@ -623,7 +640,7 @@ var File_furrow_v1_pipeline_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_pipeline_proto_rawDesc = "" +
 	"\n" +
-	"\x18furrow/v1/pipeline.proto\x12\tfurrow.v1\"P\n" +
+	"\x18furrow/v1/pipeline.proto\x12\tfurrow.v1\x1a\x19furrow/v1/connector.proto\"P\n" +
 	"\fPipelineSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\x06stages\x18\x02 \x03(\v2\x14.furrow.v1.StageSpecR\x06stages\"Z\n" +
@@ -638,12 +655,15 @@ const file_furrow_v1_pipeline_proto_rawDesc = "" +
 	"hasResults\x12(\n" +
 	"\x10has_dead_letters\x18\x05 \x01(\bR\x0ehasDeadLetters\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x06 \x01(\bR\tisDeleted\"\xaf\t\n" +
+	"is_deleted\x18\x06 \x01(\bR\tisDeleted\"\x89\n" +
+	"\n" +
 	"\tStageSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06inputs\x18\x02 \x03(\tR\x06inputs\x12\x18\n" +
 	"\ahandler\x18\x03 \x01(\tR\ahandler\x12\x18\n" +
-	"\acommand\x18\x04 \x03(\tR\acommand\x12\x1a\n" +
+	"\acommand\x18\x04 \x03(\tR\acommand\x12.\n" +
+	"\x06source\x18\xe6\x01 \x01(\v2\x15.furrow.v1.SourceSpecR\x06source\x12(\n" +
+	"\x04sink\x18\xe7\x01 \x01(\v2\x13.furrow.v1.SinkSpecR\x04sink\x12\x1a\n" +
 	"\bartifact\x18\x05 \x01(\tR\bartifact\x126\n" +
 	"\tartifacts\x18\xc8\x01 \x03(\v2\x17.furrow.v1.ArtifactSpecR\tartifacts\x12 \n" +
 	"\vparallelism\x18\x06 \x01(\rR\vparallelism\x12G\n" +
@@ -715,22 +735,26 @@ var file_furrow_v1_pipeline_proto_goTypes = []any{
 	nil,                    // 8: furrow.v1.StageSpec.ConstraintListsEntry
 	nil,                    // 9: furrow.v1.StageSpec.ConfigEntry
 	nil,                    // 10: furrow.v1.StageSpec.SecretsEntry
+	(*SourceSpec)(nil),     // 11: furrow.v1.SourceSpec
+	(*SinkSpec)(nil),       // 12: furrow.v1.SinkSpec
 }
 var file_furrow_v1_pipeline_proto_depIdxs = []int32{
 	4,  // 0: furrow.v1.PipelineSpec.stages:type_name -> furrow.v1.StageSpec
 	3,  // 1: furrow.v1.PipelineLayout.groups:type_name -> furrow.v1.TaskGroup
-	6,  // 2: furrow.v1.StageSpec.artifacts:type_name -> furrow.v1.ArtifactSpec
-	7,  // 3: furrow.v1.StageSpec.constraints:type_name -> furrow.v1.StageSpec.ConstraintsEntry
-	8,  // 4: furrow.v1.StageSpec.constraint_lists:type_name -> furrow.v1.StageSpec.ConstraintListsEntry
-	0,  // 5: furrow.v1.StageSpec.placement:type_name -> furrow.v1.Placement
-	9,  // 6: furrow.v1.StageSpec.config:type_name -> furrow.v1.StageSpec.ConfigEntry
-	10, // 7: furrow.v1.StageSpec.secrets:type_name -> furrow.v1.StageSpec.SecretsEntry
-	5,  // 8: furrow.v1.StageSpec.ConstraintListsEntry.value:type_name -> furrow.v1.LabelValues
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	11, // 2: furrow.v1.StageSpec.source:type_name -> furrow.v1.SourceSpec
+	12, // 3: furrow.v1.StageSpec.sink:type_name -> furrow.v1.SinkSpec
+	6,  // 4: furrow.v1.StageSpec.artifacts:type_name -> furrow.v1.ArtifactSpec
+	7,  // 5: furrow.v1.StageSpec.constraints:type_name -> furrow.v1.StageSpec.ConstraintsEntry
+	8,  // 6: furrow.v1.StageSpec.constraint_lists:type_name -> furrow.v1.StageSpec.ConstraintListsEntry
+	0,  // 7: furrow.v1.StageSpec.placement:type_name -> furrow.v1.Placement
+	9,  // 8: furrow.v1.StageSpec.config:type_name -> furrow.v1.StageSpec.ConfigEntry
+	10, // 9: furrow.v1.StageSpec.secrets:type_name -> furrow.v1.StageSpec.SecretsEntry
+	5,  // 10: furrow.v1.StageSpec.ConstraintListsEntry.value:type_name -> furrow.v1.LabelValues
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_pipeline_proto_init() }
@@ -738,6 +762,7 @@ func file_furrow_v1_pipeline_proto_init() {
 	if File_furrow_v1_pipeline_proto != nil {
 		return
 	}
+	file_furrow_v1_connector_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -158,6 +158,7 @@ func (s *State) applyStep(record Record) {
 		s.layoutVersion, s.layoutReaders = step.LayoutVersion, step.LayoutReaders
 	}
 	delete(s.failures, step.RetriedMessageId)
+	s.inputCount += uint64(step.SourceInputCount)
 	switch input := step.Input.(type) {
 	case *steplogpb.Step_Upstream:
 		if !step.HasControlInput {

@@ -2,6 +2,7 @@ package stepper
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -82,7 +83,7 @@ func (m *Machine) appendOutcome(outcome Outcome) {
 	case len(outcome.Completed) > 0:
 		m.appendBatch(outcome.Completed, outcome.HandlerTime-outcome.ChecksumTime)
 	}
-	m.scheduleCallbacks(outcome.Completed)
+	m.scheduleCallbacks(outcome)
 	switch {
 	case outcome.Failed != nil:
 		m.appendFailure(outcome.Failed, outcome.Err)
@@ -112,6 +113,9 @@ func (m *Machine) appendBatch(batch []*Step, handlerTime time.Duration) {
 		m.releaseInputs(inputBytes)
 	}
 	m.sizer.addBatch(batch, handlerTime, loggedBytes, m.inputs.isInTimerRound)
+	if slices.ContainsFunc(batch, func(pending *Step) bool { return pending.hasDeadLetter }) {
+		m.OnDeadLetter()
+	}
 }
 
 // appendSteps returns the size of the records of batch. Steps that share a state checksum share a record too, so that
@@ -149,11 +153,14 @@ func (m *Machine) appendDeadLetter(pending *Step) {
 	if message.Timer != "" {
 		message.Payload = []byte(timerPayloadPrefix + message.Timer)
 	}
-	routes := []*steplogpb.Route{{Edge: uint32(steplog.DeadLetterEdge)}}
-	pending.Logged.Outputs = []*steplogpb.Output{{Key: []byte(message.Key), Payload: message.Payload, Routes: routes}}
+	pending.addDeadLetter(message.Key, message.Payload)
 	m.appendBatch([]*Step{pending}, 0)
-	m.OnDeadLetter()
 	m.Env.ScheduleAdvance()
+}
+
+func (s *Step) addDeadLetter(key string, payload []byte) {
+	routes := []*steplogpb.Route{{Edge: uint32(steplog.DeadLetterEdge)}}
+	s.Logged.Outputs, s.hasDeadLetter = append(s.Logged.Outputs, &steplogpb.Output{Key: []byte(key), Payload: payload, Routes: routes}), true
 }
 
 // appendFailure logs an attempt only when its handler has failed, so the loss of a node uses no attempt.

@@ -91,6 +91,9 @@ func (o *codeOperator) encodeResults(batch []*Step, returned callResults, encode
 		step := pending.Logged
 		step.Outputs, step.UnixNanoseconds, step.TokenOffset = o.encodeOutputs(result.Outputs), call.Time.UnixNano(), call.Epoch-o.Log.Epoch()
 		pending.repeatsTimer, pending.commitToken = result.RepeatsTimer(call.Message.Timer), result.CommitToken
+		for _, refused := range result.DeadLetters {
+			pending.addDeadLetter(refused.Key, refused.Payload)
+		}
 		encodeState(pending, call, result)
 		o.encodeTimers(step, call.Message.ID, result.Timers)
 	}

@@ -60,6 +60,8 @@ type Step struct {
 	commitToken uint64
 	// groupDeadline ends the wait of a group that starts with this step. It is 0 until that wait starts.
 	groupDeadline time.Duration
+	// hasDeadLetter means that the operator has added one to the outputs.
+	hasDeadLetter bool
 }
 
 // Outcome is the result of Operator.Run. Its zero value changes nothing.
@@ -70,6 +72,8 @@ type Outcome struct {
 	Snapshot *retention.Snapshot
 	// Append, if not nil, logs the completed steps instead of the Machine, once they fit on the disks.
 	Append func()
+	// AwaitsAcknowledgement delays the commit callbacks of the steps until Config.AfterAcknowledged.
+	AwaitsAcknowledgement bool
 	// HandlerTime is the duration of the call of the task's code. It includes ChecksumTime.
 	HandlerTime, ChecksumTime time.Duration
 

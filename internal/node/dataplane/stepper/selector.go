@@ -115,7 +115,7 @@ func (s *inputSelector) hasRunnableTimer() bool {
 // requeueMessages returns the last messages that were taken, without the effects of their steps.
 func (s *inputSelector) requeueMessages(batch []*Step) {
 	for _, pending := range batch {
-		pending.Logged, pending.Writes, pending.commitToken = &steplogpb.Step{Input: pending.Logged.Input}, nil, 0
+		pending.Logged, pending.Writes, pending.commitToken, pending.hasDeadLetter = &steplogpb.Step{Input: pending.Logged.Input}, nil, 0, false
 	}
 	if s.deferred != nil {
 		batch, s.deferred = append(slices.Clip(batch), s.deferred), nil

@@ -66,6 +66,8 @@ type Config struct {
 	Throttle  *admission.Throttle
 	// OnDeadLetter follows the append of a dead letter.
 	OnDeadLetter func()
+	// AfterAcknowledged runs callback once all that derives from the records so far is on three nodes. Only a per-node task has it.
+	AfterAcknowledged func(callback func())
 }
 
 // Stepper starts a Machine for each instance of one epoch, and holds what outlasts an instance.
@@ -106,6 +108,10 @@ func (s *Stepper) newOperator(host Host, instance *taskcode.Instance) Operator {
 	}
 	code := codeOperator{Stepper: s, instance: instance}
 	switch {
+	case instance.Stage.GetSource() != nil:
+		return &sourceOperator{keyedOperator: keyedOperator{code}}
+	case instance.Stage.GetSink() != nil:
+		return &sinkOperator{statelessOperator{code}}
 	case instance.Traits.IsKeyed:
 		return &keyedOperator{code}
 	case instance.Traits.IsStateless:

@@ -40,7 +40,7 @@ func (c *Code) Adopt(next Code) bool {
 	return isEquivalent
 }
 
-// ComputeChecksum covers what spec.HasSameCode compares, and is never 0. It is part of the disk format.
+// ComputeChecksum covers what spec.HasSameCode compares in code that can need a replay, and is never 0. It is part of the disk format.
 func ComputeChecksum(stage *furrowv1.StageSpec) uint32 {
 	quote := func(text string) string { return string(stablequote.Append(nil, text)) }
 	var arguments, settings []string

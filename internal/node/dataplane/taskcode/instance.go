@@ -5,6 +5,7 @@ import (
 
 	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
@@ -30,7 +31,7 @@ type codelessInstance struct{ executor.Instance }
 func (codelessInstance) Close() {}
 
 // IsEmpty reports whether the stage has no code, because its tasks only forward.
-func (c Code) IsEmpty() bool { return c.Stage.Handler == "" && len(c.Stage.Command) == 0 }
+func (c Code) IsEmpty() bool { return !spec.HasCode(c.Stage) }
 
 // Launch starts an instance of code, which may be that of an earlier revision of pipeline.
 func Launch(launcher executor.Launcher, id ident.TaskID, pipeline *controlstate.Pipeline, code Code) *Instance {

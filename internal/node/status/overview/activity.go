@@ -97,7 +97,11 @@ func isKnownToWait(state string) bool {
 func sumPipeline(pipeline *controlstate.Pipeline, tasks []inspectedTask) *furrowv1.Activity {
 	sum, sources, finals := newActivity(), spec.ListSources(pipeline.Spec), spec.ListFinals(pipeline.Spec)
 	for _, task := range tasks {
-		addTask(sum, task, slices.Contains(sources, task.ID.StageIndex()), slices.Contains(finals, task.ID.StageIndex()))
+		index := task.ID.StageIndex()
+		stage := pipeline.Spec.GetStages()[index]
+		if addTask(sum, task, slices.Contains(sources, index) || stage.GetSource() != nil, slices.Contains(finals, index)); stage.GetSink() != nil {
+			sum.OutputRate += task.sample.inputRate
+		}
 	}
 	return sum
 }

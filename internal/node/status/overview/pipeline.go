@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/status/health"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -44,7 +45,7 @@ func (s *Service) describePipeline(pipeline *controlstate.Pipeline) *furrowv1.Pi
 			continue
 		}
 		summary := &furrowv1.StageSummary{
-			Name: stage.GetName(), Inputs: stage.GetInputs(), Parallelism: stage.GetParallelism(),
+			Name: stage.GetName(), Inputs: stage.GetInputs(), Parallelism: stage.GetParallelism(), Connector: spec.DescribeConnector(stage),
 			Activity: newActivity(), Health: s.explainHealth(tasksByStage[index]),
 		}
 		for _, task := range tasksByStage[index] {

@@ -72,16 +72,17 @@ function renderEdge(source, target, columns, centers) {
     createSVGElement("path", { d: `M${getLeft(last)} ${y}l-9 -5v10z` }));
 }
 
-function renderStage({ name, parallelism, activity, health }, left, top) {
+function renderStage({ name, parallelism, connector, activity, health }, left, top) {
   const right = { x: BOX_WIDTH - PADDING, "text-anchor": "end" };
   const progress = health.state === "healthy"
-    ? [formatInputRate(activity), createSVGElement("tspan", { class: "note" }, ` in · ${formatOutputRate(activity)} out`)]
+    ? formatInputRate(activity)
     : createSVGElement("tspan", { class: "state" }, health.state);
+  const note = connector ? ` · ${connector}` : health.state === "healthy" && ` in · ${formatOutputRate(activity)} out`;
   return createSVGElement("g", { class: `stage ${classifyHealth(health)}`, "data-stage": name, transform: `translate(${left} ${top})` },
     createSVGElement("title", {}, `${name}: ${formatInputRate(activity)} in, ${formatOutputRate(activity)} out`),
     createSVGElement("rect", { width: BOX_WIDTH, height: BOX_HEIGHT, rx: 9 }),
     createSVGElement("text", { class: "name", x: PADDING, y: 24 }, name.length > MAX_NAME_LENGTH ? `${name.slice(0, MAX_NAME_LENGTH - 1)}…` : name),
     createSVGElement("text", { class: "note", ...right, y: 24 }, parallelism > 1 && `×${parallelism}`),
-    createSVGElement("text", { class: "rate", x: PADDING, y: 51 }, progress),
+    createSVGElement("text", { class: "rate", x: PADDING, y: 51 }, progress, note && createSVGElement("tspan", { class: "note" }, note)),
     createSVGElement("text", { class: "note", x: PADDING, y: 73 }, joinNotes(formatBacklog(activity), formatLag(health))));
 }

@@ -580,6 +580,13 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.SourceInputCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceInputCount))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.LayoutReaders != nil {
 		size, err := m.LayoutReaders.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2529,6 +2536,9 @@ func (m *Step) SizeVT() (n int) {
 	if m.LayoutReaders != nil {
 		l = m.LayoutReaders.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SourceInputCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourceInputCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4912,6 +4922,25 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceInputCount", wireType)
+			}
+			m.SourceInputCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceInputCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,181 @@
+package connector
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+	"github.com/eclipse/paho.golang/paho"
+
+	"furrow.example/furrow/internal/model/spec"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+const (
+	// receiveMaximum bounds the messages that the broker has sent and the source has not acknowledged.
+	receiveMaximum = 4096
+	// sessionEntry has the broker's address, the client id and the topic filters of the last connection, one a line.
+	sessionEntry   = "session"
+	clientIDLine   = 1
+	firstTopicLine = 2
+	// retainOnNewSubscription keeps a reconnection from repeating retained messages.
+	retainOnNewSubscription = 1
+)
+
+// mqttSource receives with QoS 1 in a session that outlasts its connections and owners.
+type mqttSource struct {
+	mqttBroker
+	settings   *furrowv1.MqttSource
+	connection *mqttConnection
+	queue      *mqttQueue
+	// subscribed ends when the connection has the current topics.
+	subscribed context.Context
+	// session has the lines that sessionEntry should have, and storedSession those that it has.
+	session, storedSession []string
+	history                packetHistory
+}
+
+func newMQTTSource(i *instance, settings *furrowv1.MqttSource) (source, error) {
+	broker, err := newMQTTBroker(i, settings.Url, settings.Tls)
+	if err != nil {
+		return nil, err
+	}
+	s := &mqttSource{mqttBroker: broker, settings: settings}
+	s.session = []string{s.address, s.selectClientID()}
+	for _, topic := range settings.Topics {
+		s.session = append(s.session, s.replaceNode(topic))
+	}
+	return s, nil
+}
+
+func (s *mqttSource) restoreState(entries map[string][]byte) {
+	s.storedSession = strings.Split(string(entries[sessionEntry]), "\n")
+	s.history.restore(entries)
+}
+
+func (s *mqttSource) selectClientID() string {
+	clientID := s.settings.ClientId
+	if clientID == "" {
+		clientID = fmt.Sprintf("furrow%xs%d", uint64(s.id.Pipeline()), s.id.StageIndex())
+	}
+	if spec.IsPerNode(s.stage) {
+		clientID += "-" + s.NodeName
+	}
+	return clientID
+}
+
+func (s *mqttSource) poll(step *sourceStep) error {
+	if s.connection == nil {
+		if err := s.openSession(step.wake); err != nil {
+			return err
+		}
+	}
+	connection, endError := s.connection, context.Cause(s.connection.ended) // All its messages are queued by then.
+	var packetIDs []uint16
+	for !step.isFull() && len(packetIDs) < maxStepInputs {
+		message, found := s.queue.takeMessage(step.wake)
+		if !found {
+			break
+		}
+		if message.QoS > 0 {
+			packetIDs = append(packetIDs, message.PacketID)
+		}
+		if message.QoS == 0 || s.history.addMessage(message) {
+			step.emit(message.Topic, message.Payload)
+		}
+	}
+	if s.history.finishStep(step.writes); len(packetIDs) > 0 {
+		step.callbacks = append(step.callbacks, func() error { return s.acknowledgePackets(connection, packetIDs) })
+	}
+	if s.subscribed.Err() != nil && endError == nil && !slices.Equal(s.storedSession, s.session) {
+		s.storedSession, step.writes[sessionEntry] = s.session, []byte(strings.Join(s.session, "\n"))
+	}
+	if !step.isEmpty() {
+		step.wake()
+	} else if endError != nil {
+		s.close()
+		return endError
+	}
+	return nil
+}
+
+// acknowledgePackets ignores the end of connection, after which the broker sends the messages again.
+func (s *mqttSource) acknowledgePackets(connection *mqttConnection, packetIDs []uint16) error {
+	if connection != s.connection {
+		return nil
+	}
+	connection.socket.setCorked(true)
+	for _, id := range packetIDs {
+		_ = connection.session.Ack(&packets.Publish{PacketID: id, QoS: 1})
+	}
+	connection.socket.setCorked(false)
+	s.history.noteAcknowledgement(time.Now())
+	return nil
+}
+
+// openSession returns with the first message if that precedes the reply to the subscription, which may wait behind a backlog.
+func (s *mqttSource) openSession(wake func()) error {
+	queue := newMQTTQueue()
+	connection, err := s.connect(&paho.Connect{ClientID: s.session[clientIDLine], Properties: &paho.ConnectProperties{
+		SessionExpiryInterval: new(uint32(s.settings.SessionExpiryMs / 1000)), ReceiveMaximum: new(uint16(receiveMaximum)), RequestProblemInfo: true,
+	}}, queue)
+	if err != nil {
+		return err
+	}
+	storedTopics := s.storedSession[min(firstTopicLine, len(s.storedSession)):]
+	isKnown := len(storedTopics) > 0 && slices.Equal(s.storedSession[:firstTopicLine], s.session[:firstTopicLine])
+	if isKnown && !connection.reply.SessionPresent {
+		s.logger.Printf("%s has lost the session %q, and with it any messages that it had not delivered", s.address, s.session[clientIDLine])
+	}
+	s.history.startConnection(connection.reply.SessionPresent && (isKnown || len(storedTopics) == 0))
+	subscribed, finishSubscription := context.WithCancel(context.Background())
+	go func() {
+		if err := s.subscribe(connection, storedTopics); err != nil {
+			connection.end(err)
+		} else {
+			finishSubscription()
+			wake()
+		}
+	}()
+	s.connection, s.queue, s.subscribed = connection, queue, subscribed
+	context.AfterFunc(connection.ended, wake)
+	select {
+	case <-subscribed.Done():
+	case <-queue.firstMessage:
+	case <-connection.ended.Done():
+	}
+	return nil
+}
+
+// subscribe replaces storedTopics with the current ones. The broker keeps the messages of those that remain.
+func (s *mqttSource) subscribe(connection *mqttConnection, storedTopics []string) error {
+	topics, request := s.session[firstTopicLine:], &paho.Subscribe{}
+	for _, topic := range topics {
+		request.Subscriptions = append(request.Subscriptions, paho.SubscribeOptions{Topic: topic, QoS: 1, RetainHandling: retainOnNewSubscription})
+	}
+	reply, err := connection.client.Subscribe(s.ctx, request)
+	if reply != nil {
+		if index := slices.IndexFunc(reply.Reasons, func(code byte) bool { return code != packets.SubackGrantedQoS1 }); index >= 0 && index < len(topics) {
+			err = fmt.Errorf("%q was not granted with QoS 1: the reason is 0x%02X", topics[index], reply.Reasons[index])
+		}
+	}
+	obsolete := slices.DeleteFunc(slices.Clone(storedTopics), func(topic string) bool { return slices.Contains(topics, topic) })
+	if err == nil && len(obsolete) > 0 {
+		_, err = connection.client.Unsubscribe(s.ctx, &paho.Unsubscribe{Topics: obsolete})
+	}
+	if err != nil {
+		return fmt.Errorf("subscribe at %s: %w", s.address, err)
+	}
+	return nil
+}
+
+func (s *mqttSource) close() {
+	if s.connection != nil {
+		s.queue.discardMessages()
+	}
+	s.connection.close()
+	s.connection = nil
+}

@@ -1,0 +1,175 @@
+package connector
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+	"furrow.example/furrow/task"
+)
+
+// readColumns finds the table $1, or else the table $3 in the schema $2. The server quotes all names that it returns for use
+// in statements. A column can hold ids if it is long enough, and can be the arbiter of ON CONFLICT by itself.
+const readColumns = `
+SELECT a.attrelid::regclass::text, a.attname, quote_ident(a.attname), format_type(a.atttypid, a.atttypmod),
+	a.atthasdef OR a.attidentity <> '' OR t.typdefault IS NOT NULL,
+	t.typcategory = 'S' AND t.typlen < 0 AND a.atttypmod NOT BETWEEN 0 AND 258 AND EXISTS (
+		SELECT FROM pg_catalog.pg_index i WHERE i.indrelid = a.attrelid AND i.indisunique AND i.indisvalid AND i.indimmediate
+			AND i.indpred IS NULL AND i.indnkeyatts = 1 AND i.indkey[0] = a.attnum)
+FROM pg_catalog.pg_attribute a JOIN pg_catalog.pg_type t ON t.oid = a.atttypid
+WHERE a.attnum > 0 AND NOT a.attisdropped
+	AND a.attrelid = coalesce(to_regclass(quote_ident($1)), to_regclass(quote_ident($2) || '.' || quote_ident($3)))
+ORDER BY a.attnum`
+
+type postgresColumn struct {
+	quotedName, typeName   string
+	hasDefault, canHoldIDs bool
+}
+
+// postgresTable turns messages into rows. No text of a pipeline file or a message becomes part of a statement.
+type postgresTable struct {
+	settings *furrowv1.PostgresSink
+	// name is quoted.
+	name          string
+	columns       []postgresColumn
+	columnIndexes map[string]int
+}
+
+// postgresRow is a JSON object that has the columns with isSet, unless the sink itself has a refusal.
+type postgresRow struct {
+	object  []byte
+	isSet   []bool
+	refusal error
+}
+
+func (s *postgresSink) readTable() (*postgresTable, error) {
+	settings := s.settings
+	var schema, name []byte // NULL, unless the table has two parts.
+	if before, after, _ := strings.Cut(settings.Table, "."); before != "" && after != "" {
+		schema, name = []byte(before), []byte(after)
+	}
+	rows, err := s.execute(readColumns, []byte(settings.Table), schema, name)
+	if err != nil {
+		return nil, fmt.Errorf("read the columns of table %q: %w", settings.Table, err)
+	} else if len(rows) == 0 {
+		return nil, fmt.Errorf("table %q does not exist (names are case-sensitive); create it with the column %q text PRIMARY KEY", settings.Table, settings.IdColumn)
+	}
+	table := &postgresTable{settings: settings, name: string(rows[0][0]), columnIndexes: map[string]int{}}
+	for index, row := range rows {
+		table.columnIndexes[string(row[1])] = index
+		table.columns = append(table.columns,
+			postgresColumn{quotedName: string(row[2]), typeName: string(row[3]), hasDefault: string(row[4]) == "t", canHoldIDs: string(row[5]) == "t"})
+	}
+	if index, found := table.columnIndexes[settings.IdColumn]; !found || !table.columns[index].canHoldIDs {
+		return nil, fmt.Errorf("table %s needs a unique text column %q, which prevents duplicates; add it with ALTER TABLE %[1]s ADD %[2]q text UNIQUE", table.name, settings.IdColumn)
+	}
+	for _, column := range []string{settings.KeyColumn, settings.PayloadColumn} {
+		if _, found := table.columnIndexes[column]; column != "" && !found {
+			return nil, fmt.Errorf("table %s has no column %q", table.name, column)
+		}
+	}
+	return table, nil
+}
+
+func (t *postgresTable) encodeRow(message task.Message) postgresRow {
+	row := postgresRow{isSet: make([]bool, len(t.columns)), object: make([]byte, 0, len(message.Payload)+len(message.ID)+len(message.Key)+64)}
+	row.refusal = t.addValue(&row, t.settings.IdColumn, []byte(escapeText(message.ID)))
+	if t.settings.KeyColumn != "" {
+		row.refusal = t.addValue(&row, t.settings.KeyColumn, []byte(message.Key))
+	}
+	switch {
+	case row.refusal != nil:
+	case t.settings.PayloadColumn != "":
+		row.refusal = t.addValue(&row, t.settings.PayloadColumn, message.Payload)
+	default:
+		row.refusal = t.addFields(&row, message.Payload)
+	}
+	row.object[0], row.object = '{', append(row.object, '}') // It has started with a comma.
+	return row
+}
+
+func appendJSONString(encoded []byte, text string) []byte {
+	quoted, _ := json.Marshal(text) // Every string has an encoding.
+	return append(encoded, quoted...)
+}
+
+// addValue stores value as it is: as bytes, as JSON or as text, by the type of the column.
+func (t *postgresTable) addValue(row *postgresRow, column string, value []byte) error {
+	index := t.columnIndexes[column]
+	row.isSet[index], row.object = true, append(appendJSONString(append(row.object, ','), column), ':')
+	switch typeName := t.columns[index].typeName; {
+	case typeName == "bytea":
+		row.object = append(hex.AppendEncode(append(row.object, `"\\x`...), value), '"')
+	case !utf8.Valid(value):
+		return fmt.Errorf("the value for column %q is not UTF-8, and the column is no bytea", column)
+	case typeName != "json" && typeName != "jsonb":
+		row.object = appendJSONString(row.object, string(value))
+	case json.Valid(value):
+		row.object = append(row.object, value...)
+	default:
+		return fmt.Errorf("the value for column %q is not JSON", column)
+	}
+	return nil
+}
+
+// skippedValue validates the value of a field without a copy.
+type skippedValue struct{}
+
+func (*skippedValue) UnmarshalJSON([]byte) error { return nil }
+
+func (t *postgresTable) addFields(row *postgresRow, payload []byte) error {
+	var fields map[string]skippedValue
+	if json.Unmarshal(payload, &fields) != nil || fields == nil || !utf8.Valid(payload) {
+		return errors.New("the payload is no JSON object; to store it as a whole, set payload_column")
+	}
+	for name := range fields {
+		switch index, found := t.columnIndexes[name]; {
+		case !found:
+			return fmt.Errorf("table %s has no column for the field %.80q", t.name, name)
+		case row.isSet[index]:
+			return fmt.Errorf("the field %q is the sink's id_column or key_column", name)
+		default:
+			row.isSet[index] = true
+		}
+	}
+	if payload = bytes.TrimSpace(payload); len(fields) > 0 {
+		row.object = append(append(row.object, ','), payload[1:len(payload)-1]...)
+	}
+	return nil
+}
+
+// canShareStatement reports whether two rows agree on which defaults apply. Any other column is NULL where it is not set.
+func (t *postgresTable) canShareStatement(first, second postgresRow) bool {
+	for index, column := range t.columns {
+		if column.hasDefault && first.isSet[index] != second.isSet[index] {
+			return false
+		}
+	}
+	return true
+}
+
+// formatInsert returns the statement for the rows without a refusal, and its parameter. It is empty if there are none.
+func (t *postgresTable) formatInsert(rows []postgresRow) (statement string, parameter []byte) {
+	rows = slices.DeleteFunc(slices.Clone(rows), func(row postgresRow) bool { return row.refusal != nil })
+	if len(rows) == 0 {
+		return "", nil
+	}
+	for _, row := range rows {
+		parameter = append(append(parameter, ','), row.object...)
+	}
+	parameter[0] = '['
+	var names, definitions []string
+	for index, column := range t.columns {
+		if slices.ContainsFunc(rows, func(row postgresRow) bool { return row.isSet[index] }) {
+			names, definitions = append(names, column.quotedName), append(definitions, column.quotedName+" "+column.typeName)
+		}
+	}
+	return fmt.Sprintf("INSERT INTO %s (%s) SELECT * FROM pg_catalog.json_to_recordset($1) AS message (%s) ON CONFLICT (%s) DO NOTHING",
+		t.name, strings.Join(names, ", "), strings.Join(definitions, ", "), t.columns[t.columnIndexes[t.settings.IdColumn]].quotedName), append(parameter, ']')
+}

@@ -1,0 +1,18 @@
+package daemon
+
+import (
+	"path/filepath"
+
+	"furrow.example/furrow/internal/execution/connector"
+	"furrow.example/furrow/internal/execution/executor"
+	"furrow.example/furrow/internal/execution/tasklog"
+)
+
+// addConnectors returns a factory that runs sources and sinks, and passes other stages to next.
+func (d *Daemon) addConnectors(logs *tasklog.Store, next executor.BackendFactory) executor.BackendFactory {
+	return connector.NewFactory(connector.Config{
+		NodeName: d.credentials.Name(), OpenOutput: logs.OpenOutput, PrivateFile: d.config.CredentialsPath,
+		// The WAL may be a link to another disk.
+		PrivateDirectories: []string{d.config.DataDirectory, filepath.Join(d.config.DataDirectory, WALDirectoryName)},
+	}, next)
+}

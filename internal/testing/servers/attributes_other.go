@@ -1,0 +1,7 @@
+//go:build !linux
+
+package servers
+
+import "syscall"
+
+func newProcessAttributes(syscall.Signal) *syscall.SysProcAttr { return &syscall.SysProcAttr{} }
