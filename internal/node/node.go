@@ -66,6 +66,7 @@ func New(env platform.Env, config Config) *Node {
 	relayedEnv := env
 	relayedEnv.Network = n.Control.RelayedNetwork()
 	n.Logs = replog.New(relayedEnv, n.Control, n.Detector, n.Placement, n.Control.DiskMarks())
+	n.Detector.WatchImminentVerdicts(n.Logs.AnticipateFailure)
 	n.Artifacts = artifact.New(relayedEnv, n.Control)
 	n.Secrets = secret.New(relayedEnv, n.Control, config.Secrets)
 	config.Launcher = n.Secrets.WrapLauncher(config.Launcher)
@@ -87,6 +88,7 @@ func New(env platform.Env, config Config) *Node {
 	n.Scheduler = scheduler.New(env, n.Control, n.Detector, n.Query.CheckStandby)
 	n.Overview = overview.New(relayedEnv, n.Control, n.Query, n.Scheduler)
 	n.Scheduler.WatchIntents(n.Logs.ClaimLog)
+	n.Scheduler.WatchSuccessions(n.Logs.TakeOverLog)
 	n.Runner.WatchLaunchFailures(n.Scheduler.RelocateTask)
 	n.Runner.SetUnplacedExplainer(n.Scheduler.ExplainUnplaced)
 	n.Scheduler.WatchCandidacies(n.Runner.PrepareTakeover)

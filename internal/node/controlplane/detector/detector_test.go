@@ -232,12 +232,12 @@ func TestNoticesReachDependentsAndExpire(t *testing.T) {
 	fleet.RunFor(280 * time.Millisecond)
 	fleet.Rejoin(suspect)
 	fleet.RunFor(time.Second)
-	require.Equal(t, map[string][]Health{standby: {Suspected, Alive}}, events)
+	require.Equal(t, map[string][]Health{standby: {Suspected, Alive}, upstream: {Suspected, Alive}}, events)
 
 	clear(events)
 	fleet.Isolate(suspect)
 	fleet.RunFor(500 * time.Millisecond)
-	require.Equal(t, map[string][]Health{standby: {Suspected, Failed}, upstream: {Failed}, downstream: {Failed}, followed: {Failed}}, events)
+	require.Equal(t, map[string][]Health{standby: {Suspected, Failed}, upstream: {Suspected, Failed}, downstream: {Failed}, followed: {Failed}}, events)
 
 	fleet.Isolate(upstream)
 	fleet.RunFor(noticeLifetime + 100*time.Millisecond)

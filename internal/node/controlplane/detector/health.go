@@ -1,6 +1,7 @@
 package detector
 
 import (
+	"slices"
 	"time"
 
 	"furrow.example/furrow/internal/model/ident"
@@ -26,27 +27,33 @@ const (
 
 func (h Health) String() string { return [...]string{"alive", "suspected", "failed"}[h] }
 
-// heldNotice is an unexpired Suspected or Failed notice.
+// heldNotice is an unexpired notice.
 type heldNotice struct {
 	node   *controlstate.Node
 	health Health
 	expiry platform.Timer
 	// silence is how long the node had been silent when the notice was sent, or zero if that is unknown.
 	silence time.Duration
+	// isLocal means that only local deciders have sent it.
+	isLocal, isImminent bool
 }
 
 // healthTable combines notices with the control state, and tells listeners when the result changes.
 type healthTable struct {
 	clock     platform.Clock
 	state     *controlstate.State
+	timing    *timing
 	listeners []func(name string, health Health)
-	notices   map[string]heldNotice
+	// localVerdictListeners and imminenceListeners run after listeners.
+	localVerdictListeners, imminenceListeners []func(name string)
+
+	notices map[string]heldNotice
 	// published holds the health that listeners last saw. Nodes without an entry are Failed.
 	published map[string]Health
 }
 
-func newHealthTable(clock platform.Clock, state *controlstate.State) *healthTable {
-	table := &healthTable{clock: clock, state: state, notices: map[string]heldNotice{}, published: map[string]Health{}}
+func newHealthTable(clock platform.Clock, state *controlstate.State, timing *timing) *healthTable {
+	table := &healthTable{clock: clock, state: state, timing: timing, notices: map[string]heldNotice{}, published: map[string]Health{}}
 	for _, node := range state.Nodes() {
 		table.publishHealth(node.Member.Name)
 	}
@@ -64,6 +71,31 @@ func (t *healthTable) getHealth(name string) Health {
 	return Alive
 }
 
+// hasVoterVerdict reports whether a voter has announced the failure of the named node, or consensus has recorded it.
+func (t *healthTable) hasVoterVerdict(name string) bool {
+	node, found := t.state.Node(name)
+	return !found || node.Status == controlstate.NodeDown || t.getHealth(name) == Failed && !t.notices[name].isLocal
+}
+
+func (t *healthTable) isVerdictImminent(name string) bool {
+	return t.getHealth(name) == Suspected && t.notices[name].isImminent
+}
+
+// announceNotice sends a notice of this node to recipients, and applies it.
+func (t *healthTable) announceNotice(env platform.Env, notice *detectorpb.Notice, recipients []string) {
+	envelope, class := &detectorpb.Envelope{Message: &detectorpb.Envelope_Notice{Notice: notice}}, platform.ClassHeartbeat
+	if Health(notice.Health) == Failed {
+		class = platform.ClassUrgent
+	}
+	slices.Sort(recipients)
+	for _, name := range slices.Compact(recipients) {
+		if name != notice.Member.Name && name != env.Self.Name && t.getHealth(name) != Failed {
+			env.Network.Send(name, platform.ServiceDetector, class, envelope)
+		}
+	}
+	t.handleNotice(notice)
+}
+
 // handleNotice ignores a notice about another join than the one in this node's view.
 func (t *healthTable) handleNotice(notice *detectorpb.Notice) {
 	member := ident.DecodeMember(notice.GetMember())
@@ -71,21 +103,43 @@ func (t *healthTable) handleNotice(notice *detectorpb.Notice) {
 	if !found || node.Member != member || node.JoinCount != notice.GetJoinCount() || notice.GetHealth() > uint32(Failed) {
 		return
 	}
-	if health := Health(notice.GetHealth()); health != Suspected || t.getHealth(member.Name) != Failed {
-		t.storeNotice(node, health, decodeMilliseconds(notice.GetSilenceMs()))
+	name, health := member.Name, Health(notice.GetHealth())
+	hadFailed, wasImminent := t.getHealth(name) == Failed, t.isVerdictImminent(name)
+	// A suspicion that arrives just after a sign of life describes the silence that this has ended.
+	if held, isHeld := t.notices[name]; health == Suspected && (hadFailed || isHeld && held.health == Alive) ||
+		notice.GetIsLocal() && t.hasVoterVerdict(name) {
+		return
+	}
+	t.storeNotice(heldNotice{
+		node: node, health: health, silence: decodeMilliseconds(notice.GetSilenceMs()),
+		isLocal: notice.GetIsLocal(), isImminent: wasImminent || notice.GetIsImminent(),
+	})
+	var listeners []func(string)
+	if health == Failed && notice.GetIsLocal() && !hadFailed {
+		listeners = t.localVerdictListeners
+	} else if !wasImminent && t.isVerdictImminent(name) {
+		listeners = t.imminenceListeners
+	}
+	for _, listener := range listeners {
+		listener(name)
 	}
 }
 
-func (t *healthTable) storeNotice(node *controlstate.Node, health Health, silence time.Duration) {
-	name := node.Member.Name
+func (t *healthTable) storeNotice(notice heldNotice) {
+	name, lifetime := notice.node.Member.Name, noticeLifetime
+	if notice.health == Alive {
+		lifetime, notice.silence = t.timing.getResponseTime(), 0
+	} else if notice.health == Suspected && notice.isImminent {
+		lifetime = t.timing.getTimeout() // Its retraction may be lost.
+	}
 	if previous, found := t.notices[name]; found {
 		previous.expiry.Stop()
+	}
+	notice.expiry = t.clock.AfterFunc(lifetime, func() {
 		delete(t.notices, name)
-	}
-	if health != Alive {
-		expiry := t.clock.AfterFunc(noticeLifetime, func() { t.storeNotice(node, Alive, 0) })
-		t.notices[name] = heldNotice{node: node, health: health, expiry: expiry, silence: silence}
-	}
+		t.publishHealth(name)
+	})
+	t.notices[name] = notice
 	t.publishHealth(name)
 }
 

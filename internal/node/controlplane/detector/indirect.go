@@ -24,7 +24,7 @@ type suspectCensus struct {
 }
 
 func (c *suspectCensus) addInvestigation(current *investigation, now time.Duration, limits thresholds) {
-	if current.phase >= phaseDecided || !current.isAccusedNow(now) {
+	if current.phase >= phaseDecided || !current.isAccusedNow(now) && !current.isWaiting(now, limits) {
 		return
 	}
 	c.accusedCount++
@@ -45,7 +45,7 @@ func (c suspectCensus) suggestsFailedRoutes() bool {
 // requestProbesIfDue sends a round of probe requests if the evidence against a suspect is incomplete.
 func (d *decider) requestProbesIfDue(current *investigation, now time.Duration, limits thresholds) {
 	if !d.state.HasProtocol4() || !current.areReportsDue(now, limits) || now < current.nextRequestAt ||
-		d.health.getHealth(current.node.Member.Name) == Failed ||
+		d.health.hasVoterVerdict(current.node.Member.Name) ||
 		len(current.accusations) >= current.observerCount && !d.majority.lacksSeveralVoters(now) {
 		return
 	}
@@ -66,6 +66,9 @@ func (d *decider) requestProbesIfDue(current *investigation, now time.Duration, 
 	current.nextRequestAt = now + limits.timeout
 	if !current.hasRequestedProbes && len(recipients) > 0 {
 		current.hasRequestedProbes, current.earliestVerdictAt = true, now+2*limits.responseTime+2*limits.jitterAllowance
+		if current.hasLocalDeciders {
+			current.earliestVerdictAt -= current.getRankDelay(limits) // It has passed before the suspicion.
+		}
 	}
 }
 

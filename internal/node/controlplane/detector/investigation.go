@@ -4,7 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/detector/detectorpb"
+	"furrow.example/furrow/internal/platform"
 )
 
 // phase is the progress of an investigation. It only increases.
@@ -27,6 +30,8 @@ type accusation struct {
 	expiresAt time.Duration
 	// heardAt is when the accuser last heard the suspect, on the decider's clock.
 	heardAt time.Duration
+	// timeout is that of the accuser, or zero.
+	timeout time.Duration
 }
 
 // investigation is a decider's evidence about one join of one node. An audit opens it without accusations.
@@ -36,11 +41,15 @@ type investigation struct {
 	rank        int
 	phase       phase
 	isAnnounced bool
-	openedAt    time.Duration
+	// A local decider sets isImminent when it has announced that, and isSecondary unless it is the suspect's first.
+	isImminent, isSecondary bool
+	openedAt                time.Duration
 	// closeAt is when a decided or refuted investigation is forgotten.
 	closeAt time.Duration
 
-	nextProbeAt  time.Duration
+	nextProbeAt time.Duration
+	// firstProbeAt is set by a local decider.
+	firstProbeAt time.Duration
 	nextReportAt time.Duration
 	forwardCount int
 	// These schedule the probes by other nodes. See indirect.go.
@@ -50,6 +59,8 @@ type investigation struct {
 	accusations       []accusation
 	observerCount     int
 	heartbeatInterval time.Duration
+	// hasLocalDeciders means that this voter acts only on the reports of a third missing heartbeat.
+	hasLocalDeciders bool
 	// Reports from other nodes have arrived without interruption from accusedSince to accusedAt. That proves that the
 	// decider was running and connected, so a reply to its probes would have reached it.
 	isAccused               bool
@@ -69,6 +80,38 @@ type thresholds struct {
 	// probeInterval separates the decider's ticks.
 	probeInterval time.Duration
 	isLossy       bool
+}
+
+func newInvestigation(node *controlstate.Node, rank int, now time.Duration) investigation {
+	return investigation{node: node, rank: rank, heartbeatInterval: baseHeartbeatInterval, openedAt: now, nextProbeAt: now, nextReportAt: now}
+}
+
+// addReport records a report that has just arrived. isRemote means that it proves that the decider receives messages.
+func (i *investigation) addReport(env platform.Env, from ident.Member, report *detectorpb.Report, limits thresholds, isRemote bool) {
+	// Overestimating the transit time would overestimate the silence.
+	now, transitTime := env.Clock.Now(), min(env.Network.RoundTripTime(""), env.Network.RoundTripTime(from.Name))/2
+	if from == env.Self {
+		transitTime = 0
+	}
+	heardAt := now - transitTime - decodeMilliseconds(report.GetSilenceMs())
+	expiresAt := now + 2*decodeInterval(report.GetReportIntervalMs(), baseReportInterval) + baseProbeInterval + limits.jitterAllowance
+	i.heartbeatInterval = max(i.heartbeatInterval, decodeInterval(report.GetHeartbeatIntervalMs(), baseHeartbeatInterval))
+	i.addAccusation(accusation{accuser: from.Name, expiresAt: expiresAt, heardAt: heardAt, timeout: decodeMilliseconds(report.GetTimeoutMs())})
+	i.observerCount = max(i.observerCount, int(min(report.GetObserverCount(), maxObserverCount)))
+	if report.GetRole() == detectorpb.Role_ROLE_WAITING_VOTER {
+		i.hasLocalDeciders = true
+	} else if isRemote {
+		i.recordRemoteReport(now, expiresAt)
+	}
+}
+
+func findInvestigation(investigations []*investigation, name string) *investigation {
+	for _, candidate := range investigations {
+		if candidate.node.Member.Name == name {
+			return candidate
+		}
+	}
+	return nil
 }
 
 func (i *investigation) findAccusation(accuser string) int {
@@ -126,7 +169,13 @@ func (i *investigation) getSilence(now time.Duration) time.Duration {
 // supportsSuspicion reports whether the silence has lasted suspicionTimeout on more than one link.
 func (i *investigation) supportsSuspicion(now time.Duration, limits thresholds) bool {
 	isCorroborated := i.countAccusers(now) > 1 || now-i.accusedSince > 2*limits.responseTime+2*i.heartbeatInterval
-	return i.isAccusedNow(now) && isCorroborated && i.getSilence(now) >= limits.suspicionTimeout
+	isOwnTurn := !i.hasLocalDeciders || now-i.accusedSince >= i.getRankDelay(limits)
+	return i.isAccusedNow(now) && isCorroborated && isOwnTurn && i.getSilence(now) >= limits.suspicionTimeout
+}
+
+// getRankDelay returns how long a later decider waits, which leaves the notice of an earlier one time to arrive.
+func (i *investigation) getRankDelay(limits thresholds) time.Duration {
+	return time.Duration(min(i.rank, deciderCount)) * (limits.responseTime/2 + i.heartbeatInterval)
 }
 
 // areReportsDue reports whether every running observer should have reported: two periods after its last heartbeat, at its next tick.
@@ -135,19 +184,42 @@ func (i *investigation) areReportsDue(now time.Duration, limits thresholds) bool
 	return i.observerCount > 0 && i.getSilence(now) >= min(limits.timeout, delay)
 }
 
+// getReportedTimeout returns the median of the accusers' timeouts, rounded up.
+func (i *investigation) getReportedTimeout() time.Duration {
+	timeouts := make([]time.Duration, 0, maxObserverCount)
+	for _, accusation := range i.accusations {
+		timeouts = append(timeouts, accusation.timeout)
+	}
+	if slices.Sort(timeouts); len(timeouts) == 0 {
+		return 0
+	}
+	return min(timeouts[len(timeouts)/2], maxTimeout)
+}
+
+// isWaiting reports whether a voter leaves the suspect to its local deciders for now.
+func (i *investigation) isWaiting(now time.Duration, limits thresholds) bool {
+	return i.hasLocalDeciders && !i.isAccused && now-i.openedAt < limits.timeout
+}
+
+// isUnanimous reports whether every observer of the suspect is reporting it.
+func (i *investigation) isUnanimous(now time.Duration) bool {
+	return i.observerCount > 0 && i.countAccusers(now) >= i.observerCount
+}
+
 // supportsAnnouncement reports whether the suspect's standbys should prepare their takeovers, which costs each a claim and a
 // copy of the recent inputs. If there are many suspects, missing reports suggest that only routes have failed.
 func (i *investigation) supportsAnnouncement(now time.Duration, limits thresholds, suspectCount int) bool {
 	missingCount, silence := i.observerCount-len(i.accusations), i.getSilence(now)
+	if i.hasLocalDeciders && silence < limits.timeout-limits.responseTime*3/2 {
+		return false // Only a task that has lost its standby too needs the voters' preparation, which takes one round.
+	}
 	return silence >= limits.suspicionTimeout && (suspectCount <= maxObserverCount || missingCount <= 0 ||
 		missingCount == 1 && i.areReportsDue(now, limits) || silence >= limits.timeout && now >= i.earliestVerdictAt)
 }
 
 // supportsVerdict reports whether the silence has outlasted the timeout, and is still being reported.
 func (i *investigation) supportsVerdict(now time.Duration, limits thresholds) bool {
-	// A later decider leaves the notice of an earlier one time to arrive.
-	rankDelay := time.Duration(min(i.rank, deciderCount)) * (limits.responseTime/2 + i.heartbeatInterval)
-	probingTime := limits.timeout / 3
+	rankDelay, probingTime := i.getRankDelay(limits), limits.timeout/3
 	if i.countAccusers(now) < 2 {
 		probingTime *= 2
 	}

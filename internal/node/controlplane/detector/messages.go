@@ -22,13 +22,15 @@ func newHeartbeat(observerCount int, interval time.Duration) *detectorpb.Envelop
 }
 
 // newReport describes silent, whose next report follows after reportInterval.
-func newReport(silent *subject, silence, reportInterval time.Duration) *detectorpb.Envelope {
+func newReport(silent *subject, silence, reportInterval time.Duration, role detectorpb.Role, timeout time.Duration) *detectorpb.Envelope {
 	return &detectorpb.Envelope{Message: &detectorpb.Envelope_Report{Report: &detectorpb.Report{
 		Suspect:             silent.member.Encode(),
 		SilenceMs:           uint32(silence.Milliseconds()),
 		ObserverCount:       uint32(silent.observerCount),
 		HeartbeatIntervalMs: encodeInterval(silent.interval, baseHeartbeatInterval),
 		ReportIntervalMs:    encodeInterval(reportInterval, baseReportInterval),
+		Role:                role,
+		TimeoutMs:           uint32(timeout.Milliseconds()),
 	}}}
 }
 
@@ -50,6 +52,13 @@ func newProbe(target ident.Member, learnedTimeout time.Duration) *detectorpb.Env
 func newProbeReply(probe *detectorpb.Probe) *detectorpb.Envelope {
 	reply := &detectorpb.ProbeReply{Incarnation: probe.GetIncarnation(), Requester: probe.GetRequester()}
 	return &detectorpb.Envelope{Message: &detectorpb.Envelope_ProbeReply{ProbeReply: reply}}
+}
+
+func newNotice(current *investigation, health Health, now time.Duration) *detectorpb.Notice {
+	return &detectorpb.Notice{
+		Member: current.node.Member.Encode(), JoinCount: current.node.JoinCount, Health: uint32(health),
+		SilenceMs: uint32(max(0, current.getSilence(now).Milliseconds())),
+	}
 }
 
 func decodeMilliseconds(milliseconds uint32) time.Duration {

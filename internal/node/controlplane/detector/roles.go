@@ -76,30 +76,3 @@ func chooseObservers(state *controlstate.State, name string) []ident.Member {
 	}
 	return observers
 }
-
-// listDependents returns the nodes that react to the health of the named node, unsorted and with duplicates: the
-// standbys of its tasks, the voters, which must neither repeat the verdict nor assign tasks to it, and, if it has
-// failed, the owners of its tasks' neighbors and of the tasks whose standby it is.
-func listDependents(state *controlstate.State, name string, hasFailed bool) []string {
-	var names []string
-	for _, task := range state.TasksOwnedBy(name) {
-		names = append(names, task.Standby)
-	}
-	for _, voter := range state.Voters() {
-		names = append(names, voter.Name)
-	}
-	if !hasFailed {
-		return names
-	}
-	for _, task := range state.TasksOwnedBy(name) {
-		for _, id := range slices.Concat(state.UpstreamTasks(task.ID), state.DownstreamTasks(task.ID)) {
-			if neighbor, found := state.Task(id); found {
-				names = append(names, neighbor.Owner.Name)
-			}
-		}
-	}
-	for _, task := range state.TasksWithEitherStandby(name) {
-		names = append(names, task.Owner.Name)
-	}
-	return names
-}

@@ -41,27 +41,29 @@ func (s *Scheduler) handleSuspicion(suspect string, health detector.Health) {
 	}
 	for _, name := range owners {
 		if node, found := v.state.Node(name); found && v.rankSelf(name) == 0 {
-			s.announceFailover(node)
+			v.sendIntents(v.predictFailover(node, s.proposer.isPending), false)
 		}
 	}
 }
 
-// announceFailover assumes that all suspected nodes fail. Planning is deterministic, so the verdict then normally gives the same plan.
-func (s *Scheduler) announceFailover(node *controlstate.Node) {
-	v := s.view
+// predictFailover assumes that all suspected nodes fail. Planning is deterministic, so the verdict then normally gives the same plan.
+func (v *view) predictFailover(node *controlstate.Node, isPending func(*controlstate.Task) bool) []step {
 	failover := newPlan(v.state, func(name string) placement.Condition {
 		if condition := v.getCondition(name); condition != placement.Suspected {
 			return condition
 		}
 		return placement.Failed
-	}, s.proposer.isPending)
+	}, isPending)
 	failover.markDown(node)
-	v.sendIntents(failover.computeSteps(), false)
+	return failover.computeSteps()
 }
 
 func (v *view) sendIntents(steps []step, isProposed bool) {
 	for _, planned := range steps {
 		if assign, isAssign := planned.operation.(controlstate.Assign); isAssign && planned.isFailover {
+			if !isProposed && v.state.HasProtocol4() && assign.Owner.Name == planned.task.Standby {
+				continue // It has made the same plan.
+			}
 			v.env.Network.Send(assign.Owner.Name, platform.ServiceScheduler, platform.ClassUrgent, &schedulerpb.Intent{
 				Task: uint64(assign.Task), Epoch: assign.Epoch, Standby: assign.Standby, SecondStandby: assign.SecondStandby, IsProposed: isProposed,
 			})
@@ -70,12 +72,19 @@ func (v *view) sendIntents(steps []step, isProposed bool) {
 }
 
 func (s *Scheduler) handleIntent(_ ident.Member, intent *schedulerpb.Intent) {
+	s.prepareTakeover(controlstate.Assign{
+		Task: ident.TaskID(intent.Task), Epoch: intent.Epoch, Owner: s.view.env.Self, Standby: intent.Standby, SecondStandby: intent.SecondStandby,
+	}, intent.IsProposed)
+}
+
+// prepareTakeover passes a planned assignment to this node to the listeners.
+func (s *Scheduler) prepareTakeover(assign controlstate.Assign, isProposed bool) {
 	env := s.view.env
-	record, found := s.view.state.Task(ident.TaskID(intent.Task))
-	if !found || record.Epoch != intent.Epoch || record.Owner.Name == env.Self.Name {
+	record, expected, isCurrent := s.view.predictAssignment(assign)
+	if !isCurrent {
 		return
 	}
-	for _, name := range [...]string{intent.Standby, intent.SecondStandby} {
+	for _, name := range [...]string{assign.Standby, assign.SecondStandby} {
 		if name != "" {
 			env.Network.EnsureSession(name)
 		}
@@ -85,8 +94,16 @@ func (s *Scheduler) handleIntent(_ ident.Member, intent *schedulerpb.Intent) {
 			listener(record)
 		}
 	}
-	expected := s.view.state.PredictAssignment(record, controlstate.Assign{Owner: env.Self, Standby: intent.Standby, SecondStandby: intent.SecondStandby})
 	for _, listener := range s.intentListeners {
-		listener(record, expected, intent.IsProposed)
+		listener(record, expected, isProposed)
 	}
+}
+
+// predictAssignment returns the record of a task before and after assign, if that would take it from another node.
+func (v *view) predictAssignment(assign controlstate.Assign) (record, expected *controlstate.Task, isCurrent bool) {
+	record, found := v.state.Task(assign.Task)
+	if !found || record.Epoch != assign.Epoch || record.Owner.Name == assign.Owner.Name {
+		return nil, nil, false
+	}
+	return record, v.state.PredictAssignment(record, assign), true
 }

@@ -7,8 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
-	"furrow.example/furrow/internal/platform"
-	"furrow.example/furrow/internal/platform/sim"
 )
 
 func TestOverloadedVotersPrepareNoFailoverButPerformOne(t *testing.T) {
@@ -19,11 +17,8 @@ func TestOverloadedVotersPrepareNoFailoverButPerformOne(t *testing.T) {
 			host.ReportedBacklog = backlog
 		}
 		intentCount := 0
-		fleet.Intercept = func(packet sim.Packet) bool {
-			if packet.Service == platform.ServiceScheduler {
-				intentCount++
-			}
-			return true
+		for _, scheduler := range fleet.schedulers {
+			scheduler.WatchIntents(func(_, _ *controlstate.Task, _ bool) { intentCount++ })
 		}
 		name := fleet.listTasks()[0].Owner.Name
 		for range 5 {

@@ -38,7 +38,9 @@ type Control interface {
 type Detector interface {
 	Health(name string) detector.Health
 	Watch(listener func(name string, health detector.Health))
+	IsVerdictImminent(name string) bool
 	WatchVerdicts(listener func(detector.Verdict))
+	WatchLocalVerdicts(listener func(name string))
 }
 
 // Scheduler is one node's scheduler.
@@ -49,6 +51,7 @@ type Scheduler struct {
 	relocator *relocator
 	sweeper   *sweeper
 	voters    *voterKeeper
+	successor *successor
 
 	dueNodes     *delayQueue[string]
 	duePipelines *delayQueue[ident.PipelineID]
@@ -76,6 +79,7 @@ func New(env platform.Env, control Control, detector Detector, checkStandby Stan
 	detector.Watch(shared.recordHealth)
 	detector.Watch(s.handleSuspicion)
 	detector.WatchVerdicts(s.handleVerdict)
+	s.successor = newSuccessor(shared, s.prepareTakeover)
 	platform.HandleMessages(env, platform.ServiceScheduler, s.handleIntent)
 	return s
 }

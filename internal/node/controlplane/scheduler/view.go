@@ -101,7 +101,7 @@ func (v *view) recordHealth(name string, health detector.Health) {
 // the failover of one must not choose another, whose verdict may be a few milliseconds behind.
 func (v *view) isVerdictImminent(name string) bool {
 	suspicionTime, isSuspected := v.suspicionTimes[name]
-	return isSuspected && v.env.Clock.Now()-suspicionTime >= v.getBackoff()/3
+	return isSuspected && (v.env.Clock.Now()-suspicionTime >= v.getBackoff()/3 || v.detector.IsVerdictImminent(name))
 }
 
 func (v *view) newPlanner() *placement.Planner { return placement.NewPlanner(v.state, v.getCondition) }

@@ -76,6 +76,7 @@ type Control interface {
 type Detector interface {
 	Health(name string) detector.Health
 	Watch(listener func(name string, health detector.Health))
+	IsVerdictImminent(name string) bool
 	FollowerTimeout() time.Duration
 }
 

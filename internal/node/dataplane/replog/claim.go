@@ -22,6 +22,8 @@ type claim struct {
 	previous, expected *controlstate.Task
 	// hasVerdict means that the owner counts as failed.
 	hasVerdict bool
+	// isLocal means that only a local decider has reached that verdict.
+	isLocal bool
 	// isRepeated means that this node has run the task on an earlier claim that expected the same epoch.
 	isRepeated bool
 	// expiry withdraws the claim.
@@ -39,6 +41,20 @@ func (s *Service) WatchTakeovers(listener func(expected *controlstate.Task, ball
 func (s *Service) ClaimLog(record, expected *controlstate.Task, hasVerdict bool) {
 	if hasVerdict || !s.env.Budget.IsBehind() {
 		s.claimLog(record, expected, record.Owner.Name, hasVerdict, false)
+	}
+	if log := s.logs[record.ID]; hasVerdict && log != nil && log.claim != nil {
+		log.claim.isLocal = false
+	}
+}
+
+// TakeOverLog is ClaimLog at a local verdict, for which no voter has proposed an assignment.
+func (s *Service) TakeOverLog(record, expected *controlstate.Task) {
+	if log := s.logs[record.ID]; log != nil && (!log.isPreparing() || log.claim.hasVerdict) {
+		return
+	}
+	s.claimLog(record, expected, record.Owner.Name, true, false)
+	if log := s.logs[record.ID]; log != nil {
+		log.claim.isLocal = true
 	}
 }
 
@@ -116,7 +132,8 @@ func (l *Log) advanceClaim() {
 		l.local.NoteManifest(l.witnesses.latest) // The suspect may have been replaced already.
 	}
 	isReady := func() bool {
-		return l.phase == phaseFencing && l.isPreparing() && l.claim.hasVerdict && l.canTakeOver(l.claim.expected)
+		return l.phase == phaseFencing && l.isPreparing() && l.claim.hasVerdict && l.canTakeOver(l.claim.expected) &&
+			(!l.claim.isLocal || l.witnesses.latest.LastSegment().Replicas[0].Name == l.claim.previous.Owner.Name) // Another node may have taken over.
 	}
 	if !isReady() {
 		return
@@ -139,6 +156,19 @@ func (l *Log) takeOver(observer Observer) {
 	l.service.renewer.assignIfUnchanged(l.claim.previous.Epoch, l.claim.expected)
 	l.applyRecord()
 	l.scheduleAdvance()
+}
+
+// requestAssignment follows the first durable manifest of a local takeover. An earlier proposal could end a rival that
+// commits. The voters normally reach the same verdict meanwhile, and assign all tasks of the node in one command.
+func (l *Log) requestAssignment() {
+	if l.claim == nil || !l.claim.isLocal || l.witnesses.isAssigned {
+		return
+	}
+	l.env.Clock.AfterFunc(getFailureTimeout(l.env), func() {
+		if l.phase == phaseOpen && !l.isFenced && l.claim.isLocal {
+			l.service.renewer.hastenTakeover(l.claim.expected)
+		}
+	})
 }
 
 // withdrawClaims ends the claims on the logs of the named node.

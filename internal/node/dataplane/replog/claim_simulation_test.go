@@ -12,12 +12,15 @@ import (
 func TestRandomFaultsWithClaims(t *testing.T) {
 	t.Parallel()
 	firstSeed := readSetting(t, "FURROW_SIM_FIRST_SEED", 1)
-	for offset := range readSetting(t, "FURROW_SIM_SEEDS", 40) {
+	for offset := range readSetting(t, "FURROW_SIM_SEEDS", 60) {
 		seed := firstSeed + offset
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
 			s := newSimulation(t, seed, []func(*sim.Host){damageRecords})
 			s.extraFaults = []func(*sim.Host){s.claimLog, s.claimLog, s.claimLog, s.freezeView, s.freezeAllViews}
+			if seed > 40 {
+				s.extraFaults = append(s.extraFaults, s.decideLocally, s.suspectFollower)
+			}
 			// In some seeds the cluster is upgraded on the way.
 			s.enablesClaims = s.DrawChance(0.8)
 			s.After(s.DrawDuration(faultRoundDuration), func() { s.enablesClaims = true })
@@ -51,6 +54,25 @@ func (s *simulation) claimLog(host *sim.Host) {
 			}
 		})
 	})
+}
+
+// decideLocally lets a node take over on a verdict that no voter shares.
+func (s *simulation) decideLocally(host *sim.Host) {
+	if host.IsRunning() {
+		drawValue(s, s.histories...).reachLocalVerdict(host.Name, drawValue(s, s.listOtherNodes(host.Name)...))
+	}
+}
+
+// suspectFollower makes a follower the owner of testReader, and then its verdict imminent for a moment.
+func (s *simulation) suspectFollower(*sim.Host) {
+	owner := drawValue(s, s.histories...).findOwner()
+	if owner == nil || len(owner.log.followers) == 0 {
+		return
+	}
+	name := drawValue(s, owner.log.followers...).member.Name
+	s.assignReader(name, drawValue(s, s.listOtherNodes(name)...))
+	s.setSuspicion(name, true)
+	s.After(s.DrawDuration(time.Second), func() { s.setSuspicion(name, false) })
 }
 
 // freezeAllViews leaves the takeovers to the replicas.

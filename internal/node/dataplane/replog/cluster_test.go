@@ -40,6 +40,7 @@ type cluster struct {
 	damagedRuns  map[ident.Member]bool
 	damagedHosts map[string]bool
 	runs         []ident.Member
+	suspects     map[string]bool
 	// enablesClaims makes later assignments those of protocol version 2.
 	enablesClaims bool
 }
@@ -81,11 +82,17 @@ func (p *testPolicy) MustReplaceWitnesses(members []ident.Member) bool {
 	return p.witnesses != nil || p.Policy.MustReplaceWitnesses(members)
 }
 
-// viewDetector reports exactly the nodes as failed that its view does not show as running.
-type viewDetector struct{ control *controltest.Service }
+// viewDetector reports exactly the nodes as failed that its view does not show as running, and those of suspects as Suspected.
+type viewDetector struct {
+	control  *controltest.Service
+	suspects map[string]bool
+}
 
 func (d viewDetector) Health(name string) detector.Health {
 	if node, found := d.control.State().Node(name); found && node.Status != controlstate.NodeDown {
+		if d.suspects[name] {
+			return detector.Suspected
+		}
 		return detector.Alive
 	}
 	return detector.Failed
@@ -99,6 +106,10 @@ func (d viewDetector) Watch(listener func(string, detector.Health)) {
 	})
 }
 
+func (d viewDetector) IsVerdictImminent(name string) bool {
+	return d.Health(name) == detector.Suspected
+}
+
 func (viewDetector) FollowerTimeout() time.Duration { return testFollowerTimeout }
 
 // newCluster starts the nodes n0, n1, ... and creates taskCount unplaced tasks. FURROW_SIM_LOG=1 prints their logs.
@@ -110,6 +121,7 @@ func newCluster(t testing.TB, seed uint64, nodeCount, taskCount int) *cluster {
 		nodes:        map[string]*testNode{},
 		damagedRuns:  map[ident.Member]bool{},
 		damagedHosts: map[string]bool{},
+		suspects:     map[string]bool{},
 
 		enablesClaims: *startsWithClaims,
 	}
@@ -119,8 +131,10 @@ func newCluster(t testing.TB, seed uint64, nodeCount, taskCount int) *cluster {
 	for range nodeCount {
 		c.addNode()
 	}
-	stage := &furrowv1.StageSpec{Name: "stage", Handler: "identity", Parallelism: uint32(taskCount)}
-	c.apply(controlstate.CreatePipeline{ID: testPipeline, Spec: &furrowv1.PipelineSpec{Name: "test", Stages: []*furrowv1.StageSpec{stage}}})
+	stages := []*furrowv1.StageSpec{
+		{Name: "stage", Handler: "identity", Parallelism: uint32(taskCount)}, {Name: "reader", Handler: "identity", Inputs: []string{"stage"}},
+	}
+	c.apply(controlstate.CreatePipeline{ID: testPipeline, Spec: &furrowv1.PipelineSpec{Name: "test", Stages: stages}})
 	for partition := range taskCount {
 		c.histories = append(c.histories, &history{cluster: c, task: ident.NewTaskID(testPipeline, 0, partition), firstIndex: 1})
 	}
@@ -140,12 +154,12 @@ func (c *cluster) addNode() string {
 	name, zone := fmt.Sprintf("n%d", len(c.Hosts())), fmt.Sprintf("z%d", len(c.Hosts())%4)
 	c.AddHost(name, func(env platform.Env) {
 		control := c.authority.Join(env, controlstate.Node{Zone: zone, Handlers: []string{"identity"}})
-		health := viewDetector{control}
+		health := viewDetector{control, c.suspects}
 		policy := &testPolicy{Policy: placement.New(env, control, health)}
 		node := &testNode{env: env, control: control, policy: policy, service: New(env, control, health, policy, diskmark.New(env, control.State()))}
 		control.Watch(func(change controlstate.Change) {
 			for _, id := range change.Tasks {
-				if task, found := control.State().Task(id); found && task.Owner == env.Self {
+				if task, found := control.State().Task(id); found && task.Owner == env.Self && id.StageIndex() == 0 {
 					c.histories[id.Partition()].openOnce(node, task)
 				}
 			}

@@ -246,6 +246,7 @@ func (l *Log) finishPublishing() {
 	l.phase, l.isSalvaging, l.selector.suspect = phaseOpen, false, ""
 	l.commitIndex = l.failover.adoptedIndex
 	l.logEvent("log opened")
+	l.requestAssignment()
 	l.service.reviewAlarm.FireWithin(reviewDelay)
 	l.commitEntries(l.findCommittableIndex())
 }

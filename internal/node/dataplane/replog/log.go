@@ -50,6 +50,8 @@ type Log struct {
 	followers []*follower
 	// formerFollowers have been replaced in manifests that may not be durable.
 	formerFollowers []*follower
+	// anticipation is nil unless a follower was replaced whose verdict is imminent.
+	anticipation *anticipation
 	// hasWrittenFormerFollower means that one may have accepted a write with the version of the latest manifest, or a higher one.
 	hasWrittenFormerFollower bool
 	// vacancyCount is the number of followers that are missing or broken and for which there is no candidate.

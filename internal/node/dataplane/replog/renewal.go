@@ -50,9 +50,24 @@ func (r *epochRenewer) assignIfUnchanged(epoch uint64, expected *controlstate.Ta
 
 // isRequesting reports whether a takeover of this node waits for the assignment that gives expected.
 func (r *epochRenewer) isRequesting(expected *controlstate.Task) bool {
-	return slices.ContainsFunc(r.renewals, func(other *renewal) bool {
-		return other.expected != nil && other.task == expected.ID && other.expected.Epoch == expected.Epoch
-	})
+	return r.findTakeover(expected) != nil
+}
+
+// hastenTakeover proposes the assignment that gives expected without waiting for the end of renewalDelay.
+func (r *epochRenewer) hastenTakeover(expected *controlstate.Task) {
+	if takeover := r.findTakeover(expected); takeover != nil {
+		takeover.isDue = true
+		r.alarm.FireWithin(0)
+	}
+}
+
+func (r *epochRenewer) findTakeover(expected *controlstate.Task) *renewal {
+	for _, other := range r.renewals {
+		if other.expected != nil && other.task == expected.ID && other.expected.Epoch == expected.Epoch {
+			return other
+		}
+	}
+	return nil
 }
 
 func (r *epochRenewer) addRenewal(added *renewal) {

@@ -22,6 +22,63 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Role is the part that a decider has in the verdict on one suspect.
+type Role int32
+
+const (
+	// A voter that investigates the suspect.
+	Role_ROLE_VOTER Role = 0
+	// A voter that only records the report, because the suspect has local deciders and most fades end before the next one.
+	Role_ROLE_WAITING_VOTER Role = 1
+	// A standby of one of the suspect's tasks.
+	Role_ROLE_LOCAL Role = 2
+	// The one of those that measures the silence, and tells all dependents of its verdict.
+	Role_ROLE_FIRST_LOCAL Role = 3
+)
+
+// Enum value maps for Role.
+var (
+	Role_name = map[int32]string{
+		0: "ROLE_VOTER",
+		1: "ROLE_WAITING_VOTER",
+		2: "ROLE_LOCAL",
+		3: "ROLE_FIRST_LOCAL",
+	}
+	Role_value = map[string]int32{
+		"ROLE_VOTER":         0,
+		"ROLE_WAITING_VOTER": 1,
+		"ROLE_LOCAL":         2,
+		"ROLE_FIRST_LOCAL":   3,
+	}
+)
+
+func (x Role) Enum() *Role {
+	p := new(Role)
+	*p = x
+	return p
+}
+
+func (x Role) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Role) Descriptor() protoreflect.EnumDescriptor {
+	return file_furrow_detector_v1_detector_proto_enumTypes[0].Descriptor()
+}
+
+func (Role) Type() protoreflect.EnumType {
+	return &file_furrow_detector_v1_detector_proto_enumTypes[0]
+}
+
+func (x Role) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Role.Descriptor instead.
+func (Role) EnumDescriptor() ([]byte, []int) {
+	return file_furrow_detector_v1_detector_proto_rawDescGZIP(), []int{0}
+}
+
 // Envelope is a message of the failure detector.
 type Envelope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -285,8 +342,12 @@ type Report struct {
 	HeartbeatIntervalMs uint32 `protobuf:"varint,100,opt,name=heartbeat_interval_ms,json=heartbeatIntervalMs,proto3" json:"heartbeat_interval_ms,omitempty"`
 	// The time until the next report, or zero for 50 ms. Zero below protocol version 4.
 	ReportIntervalMs uint32 `protobuf:"varint,101,opt,name=report_interval_ms,json=reportIntervalMs,proto3" json:"report_interval_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Which role of the recipient the report is for. ROLE_VOTER below protocol version 4.
+	Role Role `protobuf:"varint,102,opt,name=role,proto3,enum=furrow.detector.v1.Role" json:"role,omitempty"`
+	// The failure timeout of the sender, for a local decider.
+	TimeoutMs     uint32 `protobuf:"varint,103,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -350,6 +411,20 @@ func (x *Report) GetHeartbeatIntervalMs() uint32 {
 func (x *Report) GetReportIntervalMs() uint32 {
 	if x != nil {
 		return x.ReportIntervalMs
+	}
+	return 0
+}
+
+func (x *Report) GetRole() Role {
+	if x != nil {
+		return x.Role
+	}
+	return Role_ROLE_VOTER
+}
+
+func (x *Report) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
 	}
 	return 0
 }
@@ -551,7 +626,9 @@ type Probe struct {
 	// The timeout that the sender has derived from silences that it measured itself, or zero.
 	LearnedTimeoutMs uint32 `protobuf:"varint,2,opt,name=learned_timeout_ms,json=learnedTimeoutMs,proto3" json:"learned_timeout_ms,omitempty"`
 	// The sender of the ProbeRequest that caused this probe, or empty if a voter sends it of its own accord.
-	Requester     string `protobuf:"bytes,100,opt,name=requester,proto3" json:"requester,omitempty"`
+	Requester string `protobuf:"bytes,100,opt,name=requester,proto3" json:"requester,omitempty"`
+	// Whether the sender is a local decider, which advertises no timeout.
+	IsLocal       bool `protobuf:"varint,101,opt,name=is_local,json=isLocal,proto3" json:"is_local,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -605,6 +682,13 @@ func (x *Probe) GetRequester() string {
 		return x.Requester
 	}
 	return ""
+}
+
+func (x *Probe) GetIsLocal() bool {
+	if x != nil {
+		return x.IsLocal
+	}
+	return false
 }
 
 // ProbeReply answers a Probe.
@@ -671,7 +755,11 @@ type Notice struct {
 	// A value of detector.Health.
 	Health uint32 `protobuf:"varint,3,opt,name=health,proto3" json:"health,omitempty"`
 	// How long the member has been silent, for the report of the outage.
-	SilenceMs     uint32 `protobuf:"varint,4,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
+	SilenceMs uint32 `protobuf:"varint,4,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
+	// Whether the sender is a local decider. No voter may have the same opinion.
+	IsLocal bool `protobuf:"varint,100,opt,name=is_local,json=isLocal,proto3" json:"is_local,omitempty"`
+	// Whether a suspicion has outlasted most fades.
+	IsImminent    bool `protobuf:"varint,101,opt,name=is_imminent,json=isImminent,proto3" json:"is_imminent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -734,6 +822,20 @@ func (x *Notice) GetSilenceMs() uint32 {
 	return 0
 }
 
+func (x *Notice) GetIsLocal() bool {
+	if x != nil {
+		return x.IsLocal
+	}
+	return false
+}
+
+func (x *Notice) GetIsImminent() bool {
+	if x != nil {
+		return x.IsImminent
+	}
+	return false
+}
+
 var File_furrow_detector_v1_detector_proto protoreflect.FileDescriptor
 
 const file_furrow_detector_v1_detector_proto_rawDesc = "" +
@@ -756,14 +858,17 @@ const file_furrow_detector_v1_detector_proto_rawDesc = "" +
 	"\tHeartbeat\x12%\n" +
 	"\x0eobserver_count\x18\x01 \x01(\rR\robserverCount\x12\x1f\n" +
 	"\vinterval_ms\x18d \x01(\rR\n" +
-	"intervalMs\"\xe3\x01\n" +
+	"intervalMs\"\xb0\x02\n" +
 	"\x06Report\x121\n" +
 	"\asuspect\x18\x01 \x01(\v2\x17.furrow.ident.v1.MemberR\asuspect\x12\x1d\n" +
 	"\n" +
 	"silence_ms\x18\x02 \x01(\rR\tsilenceMs\x12%\n" +
 	"\x0eobserver_count\x18\x03 \x01(\rR\robserverCount\x122\n" +
 	"\x15heartbeat_interval_ms\x18d \x01(\rR\x13heartbeatIntervalMs\x12,\n" +
-	"\x12report_interval_ms\x18e \x01(\rR\x10reportIntervalMs\"`\n" +
+	"\x12report_interval_ms\x18e \x01(\rR\x10reportIntervalMs\x12,\n" +
+	"\x04role\x18f \x01(\x0e2\x18.furrow.detector.v1.RoleR\x04role\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18g \x01(\rR\ttimeoutMs\"`\n" +
 	"\n" +
 	"Refutation\x121\n" +
 	"\asuspect\x18\x01 \x01(\v2\x17.furrow.ident.v1.MemberR\asuspect\x12\x1f\n" +
@@ -775,22 +880,33 @@ const file_furrow_detector_v1_detector_proto_rawDesc = "" +
 	"durationMs\"A\n" +
 	"\fProbeRequest\x121\n" +
 	"\asuspect\x18\x01 \x01(\v2\x17.furrow.ident.v1.MemberR\asuspect\"\x0e\n" +
-	"\fRouteFailure\"u\n" +
+	"\fRouteFailure\"\x90\x01\n" +
 	"\x05Probe\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12,\n" +
 	"\x12learned_timeout_ms\x18\x02 \x01(\rR\x10learnedTimeoutMs\x12\x1c\n" +
-	"\trequester\x18d \x01(\tR\trequester\"L\n" +
+	"\trequester\x18d \x01(\tR\trequester\x12\x19\n" +
+	"\bis_local\x18e \x01(\bR\aisLocal\"L\n" +
 	"\n" +
 	"ProbeReply\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1c\n" +
-	"\trequester\x18d \x01(\tR\trequester\"\x8f\x01\n" +
+	"\trequester\x18d \x01(\tR\trequester\"\xcb\x01\n" +
 	"\x06Notice\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.furrow.ident.v1.MemberR\x06member\x12\x1d\n" +
 	"\n" +
 	"join_count\x18\x02 \x01(\x04R\tjoinCount\x12\x16\n" +
 	"\x06health\x18\x03 \x01(\rR\x06health\x12\x1d\n" +
 	"\n" +
-	"silence_ms\x18\x04 \x01(\rR\tsilenceMsBFZDfurrow.example/furrow/internal/node/controlplane/detector/detectorpbb\x06proto3"
+	"silence_ms\x18\x04 \x01(\rR\tsilenceMs\x12\x19\n" +
+	"\bis_local\x18d \x01(\bR\aisLocal\x12\x1f\n" +
+	"\vis_imminent\x18e \x01(\bR\n" +
+	"isImminent*T\n" +
+	"\x04Role\x12\x0e\n" +
+	"\n" +
+	"ROLE_VOTER\x10\x00\x12\x16\n" +
+	"\x12ROLE_WAITING_VOTER\x10\x01\x12\x0e\n" +
+	"\n" +
+	"ROLE_LOCAL\x10\x02\x12\x14\n" +
+	"\x10ROLE_FIRST_LOCAL\x10\x03BFZDfurrow.example/furrow/internal/node/controlplane/detector/detectorpbb\x06proto3"
 
 var (
 	file_furrow_detector_v1_detector_proto_rawDescOnce sync.Once
@@ -804,39 +920,42 @@ func file_furrow_detector_v1_detector_proto_rawDescGZIP() []byte {
 	return file_furrow_detector_v1_detector_proto_rawDescData
 }
 
+var file_furrow_detector_v1_detector_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_furrow_detector_v1_detector_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_furrow_detector_v1_detector_proto_goTypes = []any{
-	(*Envelope)(nil),       // 0: furrow.detector.v1.Envelope
-	(*Heartbeat)(nil),      // 1: furrow.detector.v1.Heartbeat
-	(*Report)(nil),         // 2: furrow.detector.v1.Report
-	(*Refutation)(nil),     // 3: furrow.detector.v1.Refutation
-	(*Fade)(nil),           // 4: furrow.detector.v1.Fade
-	(*ProbeRequest)(nil),   // 5: furrow.detector.v1.ProbeRequest
-	(*RouteFailure)(nil),   // 6: furrow.detector.v1.RouteFailure
-	(*Probe)(nil),          // 7: furrow.detector.v1.Probe
-	(*ProbeReply)(nil),     // 8: furrow.detector.v1.ProbeReply
-	(*Notice)(nil),         // 9: furrow.detector.v1.Notice
-	(*identpb.Member)(nil), // 10: furrow.ident.v1.Member
+	(Role)(0),              // 0: furrow.detector.v1.Role
+	(*Envelope)(nil),       // 1: furrow.detector.v1.Envelope
+	(*Heartbeat)(nil),      // 2: furrow.detector.v1.Heartbeat
+	(*Report)(nil),         // 3: furrow.detector.v1.Report
+	(*Refutation)(nil),     // 4: furrow.detector.v1.Refutation
+	(*Fade)(nil),           // 5: furrow.detector.v1.Fade
+	(*ProbeRequest)(nil),   // 6: furrow.detector.v1.ProbeRequest
+	(*RouteFailure)(nil),   // 7: furrow.detector.v1.RouteFailure
+	(*Probe)(nil),          // 8: furrow.detector.v1.Probe
+	(*ProbeReply)(nil),     // 9: furrow.detector.v1.ProbeReply
+	(*Notice)(nil),         // 10: furrow.detector.v1.Notice
+	(*identpb.Member)(nil), // 11: furrow.ident.v1.Member
 }
 var file_furrow_detector_v1_detector_proto_depIdxs = []int32{
-	1,  // 0: furrow.detector.v1.Envelope.heartbeat:type_name -> furrow.detector.v1.Heartbeat
-	2,  // 1: furrow.detector.v1.Envelope.report:type_name -> furrow.detector.v1.Report
-	3,  // 2: furrow.detector.v1.Envelope.refutation:type_name -> furrow.detector.v1.Refutation
-	7,  // 3: furrow.detector.v1.Envelope.probe:type_name -> furrow.detector.v1.Probe
-	8,  // 4: furrow.detector.v1.Envelope.probe_reply:type_name -> furrow.detector.v1.ProbeReply
-	9,  // 5: furrow.detector.v1.Envelope.notice:type_name -> furrow.detector.v1.Notice
-	4,  // 6: furrow.detector.v1.Envelope.fade:type_name -> furrow.detector.v1.Fade
-	5,  // 7: furrow.detector.v1.Envelope.probe_request:type_name -> furrow.detector.v1.ProbeRequest
-	6,  // 8: furrow.detector.v1.Envelope.route_failure:type_name -> furrow.detector.v1.RouteFailure
-	10, // 9: furrow.detector.v1.Report.suspect:type_name -> furrow.ident.v1.Member
-	10, // 10: furrow.detector.v1.Refutation.suspect:type_name -> furrow.ident.v1.Member
-	10, // 11: furrow.detector.v1.ProbeRequest.suspect:type_name -> furrow.ident.v1.Member
-	10, // 12: furrow.detector.v1.Notice.member:type_name -> furrow.ident.v1.Member
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	2,  // 0: furrow.detector.v1.Envelope.heartbeat:type_name -> furrow.detector.v1.Heartbeat
+	3,  // 1: furrow.detector.v1.Envelope.report:type_name -> furrow.detector.v1.Report
+	4,  // 2: furrow.detector.v1.Envelope.refutation:type_name -> furrow.detector.v1.Refutation
+	8,  // 3: furrow.detector.v1.Envelope.probe:type_name -> furrow.detector.v1.Probe
+	9,  // 4: furrow.detector.v1.Envelope.probe_reply:type_name -> furrow.detector.v1.ProbeReply
+	10, // 5: furrow.detector.v1.Envelope.notice:type_name -> furrow.detector.v1.Notice
+	5,  // 6: furrow.detector.v1.Envelope.fade:type_name -> furrow.detector.v1.Fade
+	6,  // 7: furrow.detector.v1.Envelope.probe_request:type_name -> furrow.detector.v1.ProbeRequest
+	7,  // 8: furrow.detector.v1.Envelope.route_failure:type_name -> furrow.detector.v1.RouteFailure
+	11, // 9: furrow.detector.v1.Report.suspect:type_name -> furrow.ident.v1.Member
+	0,  // 10: furrow.detector.v1.Report.role:type_name -> furrow.detector.v1.Role
+	11, // 11: furrow.detector.v1.Refutation.suspect:type_name -> furrow.ident.v1.Member
+	11, // 12: furrow.detector.v1.ProbeRequest.suspect:type_name -> furrow.ident.v1.Member
+	11, // 13: furrow.detector.v1.Notice.member:type_name -> furrow.ident.v1.Member
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_furrow_detector_v1_detector_proto_init() }
@@ -860,13 +979,14 @@ func file_furrow_detector_v1_detector_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_detector_v1_detector_proto_rawDesc), len(file_furrow_detector_v1_detector_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_furrow_detector_v1_detector_proto_goTypes,
 		DependencyIndexes: file_furrow_detector_v1_detector_proto_depIdxs,
+		EnumInfos:         file_furrow_detector_v1_detector_proto_enumTypes,
 		MessageInfos:      file_furrow_detector_v1_detector_proto_msgTypes,
 	}.Build()
 	File_furrow_detector_v1_detector_proto = out.File

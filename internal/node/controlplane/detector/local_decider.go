@@ -1,0 +1,179 @@
+package detector
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/detector/detectorpb"
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	// imminenceRoundTrips before the verdict, the upstream owners are told. The notice, their change of followers and the
+	// delivery of an input then end at about the verdict.
+	imminenceRoundTrips = 2
+	// finalProbeCount probes are answered before the verdict if the silence has ended.
+	finalProbeCount = 6
+)
+
+// localDecider investigates the suspects whose tasks this node would take over, so that no takeover waits for a voter.
+//
+// It reaches a verdict only while every observer of the suspect is reporting. One that still hears the suspect thus prevents
+// it, and so does a partition between this node and any observer. All other cases are left to the voters, which can tell
+// failed routes from failed nodes.
+type localDecider struct {
+	env    platform.Env
+	state  *controlstate.State
+	timing *timing
+	health *healthTable
+	// mayBeRecovering and learnFromSilence are those of the node's decider.
+	mayBeRecovering  func(current *investigation, now time.Duration) bool
+	learnFromSilence func(current *investigation, now time.Duration, limits thresholds)
+
+	investigations []*investigation
+	// alarm is pending only while there are investigations.
+	alarm *platform.Alarm
+	// nextReplyAt limits the answers of this node to all of its own local deciders.
+	nextReplyAt time.Duration
+}
+
+func newLocalDecider(voter *decider) *localDecider {
+	d := &localDecider{
+		env: voter.env, state: voter.state, timing: voter.timing, health: voter.health,
+		mayBeRecovering: voter.mayBeRecovering, learnFromSilence: voter.learnFromSilence,
+	}
+	d.alarm = platform.NewAlarm(d.env.Clock, d.advanceInvestigations)
+	return d
+}
+
+// getThresholds uses the observers' timeouts too. The first verdict of any standby counts, so each would otherwise add the error of its own estimate.
+func (d *localDecider) getThresholds(current *investigation) thresholds {
+	return d.timing.computeThresholds(max(d.timing.getTimeout(), current.getReportedTimeout()), len(d.investigations))
+}
+
+func (d *localDecider) handleReport(from ident.Member, report *detectorpb.Report) {
+	suspect := ident.DecodeMember(report.GetSuspect())
+	if suspect.Name == d.env.Self.Name || !d.state.IsLive(suspect) {
+		return
+	}
+	now := d.env.Clock.Now()
+	node, _ := d.state.Node(suspect.Name)
+	current := findInvestigation(d.investigations, suspect.Name)
+	if current == nil || !isSameJoin(current.node, node) {
+		d.investigations = slices.DeleteFunc(d.investigations, func(other *investigation) bool { return other == current })
+		current = new(newInvestigation(node, 0, now))
+		current.isSecondary = report.GetRole() != detectorpb.Role_ROLE_FIRST_LOCAL
+		d.investigations = append(d.investigations, current)
+	}
+	current.addReport(d.env, from, report, d.getThresholds(current), from != d.env.Self)
+	d.advanceInvestigation(current, now)
+}
+
+// handleSignOfLife ends the investigation of a suspect that this node or another one has just heard.
+func (d *localDecider) handleSignOfLife(suspect ident.Member) {
+	current := findInvestigation(d.investigations, suspect.Name)
+	if current == nil || current.node.Member != suspect || current.phase == phaseRefuted {
+		return
+	}
+	now, limits := d.env.Clock.Now(), d.getThresholds(current)
+	d.learnFromSilence(current, now, limits)
+	if current.isAnnounced {
+		d.announceHealth(current, Alive)
+	}
+	current.phase, current.closeAt = phaseRefuted, now+maxObserverCount*current.heartbeatInterval+limits.responseTime
+}
+
+func (d *localDecider) handleProbeReply(from ident.Member, reply *detectorpb.ProbeReply) {
+	current := findInvestigation(d.investigations, from.Name)
+	if current != nil && from != current.node.Member && reply.GetIncarnation() == current.node.Member.Incarnation && current.phase < phaseDecided {
+		current.phase, current.closeAt = phaseRefuted, d.env.Clock.Now()+d.timing.getTimeout() // The join of the restarted node moves its tasks.
+	}
+	d.handleSignOfLife(from)
+}
+
+func (d *localDecider) advanceInvestigations() {
+	now := d.env.Clock.Now()
+	d.investigations = slices.DeleteFunc(d.investigations, func(current *investigation) bool {
+		if current.phase >= phaseDecided {
+			return now >= current.closeAt && !current.isAccusedNow(now)
+		}
+		hasLapsed := current.countAccusers(now) == 0
+		if hasLapsed && current.isAnnounced && !d.health.hasVoterVerdict(current.node.Member.Name) {
+			d.announceHealth(current, Alive)
+		}
+		return hasLapsed || !d.state.IsLive(current.node.Member)
+	})
+	for _, current := range d.investigations {
+		d.advanceInvestigation(current, now)
+	}
+}
+
+func (d *localDecider) advanceInvestigation(current *investigation, now time.Duration) {
+	limits, silence := d.getThresholds(current), current.getSilence(now)
+	if current.phase >= phaseDecided {
+		d.alarm.FireWithin(max(current.closeAt-now, baseReportInterval))
+		return
+	}
+	d.alarm.FireWithin(limits.probeInterval)
+	if current.phase == phaseOpen && current.supportsSuspicion(now, limits) && current.countAccusers(now) >= current.observerCount-1 {
+		current.phase, current.isAnnounced = phaseSuspected, true
+		d.env.Logger.Info("node suspected", "node", current.node.Member.Name)
+		d.announceHealth(current, Suspected)
+	}
+	if current.phase != phaseSuspected {
+		return
+	}
+	// The observers report an earlier end of the silence. The slack of half an interval keeps timer noise from skipping a probe.
+	if now >= current.nextProbeAt && (silence >= limits.timeout-limits.responseTime-finalProbeCount*limits.probeInterval || limits.isLossy) {
+		current.firstProbeAt, current.nextProbeAt = cmp.Or(current.firstProbeAt, now), now+limits.probeInterval/2
+		probe := &detectorpb.Probe{Incarnation: current.node.Member.Incarnation, IsLocal: true}
+		sendDatagram(d.env, &detectorpb.Envelope{Message: &detectorpb.Envelope_Probe{Probe: probe}}, current.node.Member.Name)
+	}
+	hasProbed := current.firstProbeAt != 0 && now-current.firstProbeAt >= limits.responseTime+limits.jitterAllowance+limits.probeInterval
+	switch {
+	case !current.isUnanimous(now) || !d.isAccusedInOwnCell(current) || d.mayBeRecovering(current, now):
+	case hasProbed && current.supportsVerdict(now, limits):
+		current.phase, current.closeAt = phaseDecided, now+limits.timeout
+		d.env.Logger.Info("node failed", "node", current.node.Member.Name)
+		d.announceHealth(current, Failed)
+	case !current.isImminent && silence >= limits.timeout-imminenceRoundTrips*limits.responseTime:
+		current.isImminent = true
+		d.announceHealth(current, Suspected)
+	}
+}
+
+// isAccusedInOwnCell is false on a mesh unless an accuser shares the suspect's cell. One failed link can hide it from all others.
+func (d *localDecider) isAccusedInOwnCell(current *investigation) bool {
+	return !d.state.HasGeography() || slices.ContainsFunc(current.accusations, func(report accusation) bool {
+		accuser, found := d.state.Node(report.accuser)
+		return found && d.state.ShareCell(accuser, current.node)
+	})
+}
+
+// handleProbe tells all local deciders of this node that it is alive. Whichever probe first passes the end of a fade thus
+// serves them all.
+func (d *localDecider) handleProbe(from ident.Member) {
+	now := d.env.Clock.Now()
+	if now < d.nextReplyAt {
+		return
+	}
+	d.nextReplyAt = now + d.timing.computeThresholds(d.timing.getTimeout(), 0).probeInterval
+	others := slices.DeleteFunc(listLocalDeciders(d.state, d.env.Self), func(name string) bool { return name == from.Name })
+	sendDatagram(d.env, newRefutation(d.env.Self, false), others...)
+}
+
+// announceHealth sends a notice to this node, and to those that have to act on it before the voters do.
+func (d *localDecider) announceHealth(current *investigation, health Health) {
+	notice, name := newNotice(current, health, d.env.Clock.Now()), current.node.Member.Name
+	notice.IsLocal, notice.IsImminent = true, current.isImminent
+	var recipients []string
+	if current.phase == phaseDecided && !current.isSecondary {
+		recipients = listDependents(d.state, name, true)
+	} else if current.phase == phaseDecided || current.isImminent {
+		recipients = listUpstreamOwners(d.state, name, d.env.Self.Name)
+	}
+	d.health.announceNotice(d.env, notice, recipients)
+}
