@@ -35,6 +35,8 @@ type Result struct {
 	Payload []byte
 	// Epoch is the epoch of the task instance that computed the result.
 	Epoch uint64
+	// IsProvisional marks the results of a LocalConsumer, which may be on one disk alone. They have no Partition, Sequence or Epoch.
+	IsProvisional bool
 }
 
 // getIDPrefix returns the part of a result's id that identifies its pipeline, stage, partition and output.

@@ -65,6 +65,8 @@ type Context interface {
 	// Epoch is a fencing token: it is greater in each later instance of the task, and may also grow while an instance
 	// runs. In replay it is the logged value.
 	Epoch() uint64
+	// Node returns Config.Node.
+	Node() string
 	// IsReplay reports whether the step has been logged before, so that its outputs are discarded.
 	IsReplay() bool
 	// BatchResult returns what Batched.Compute has returned for the message, or nil for a timer and in a task that is not Batched.
@@ -108,6 +110,8 @@ type Config struct {
 	Stage       string
 	Partition   int
 	Parallelism int
+	// Node is the name of the node that runs a task of a stage with placement: per_node. It is "" for any other task, which can move.
+	Node string
 	// Settings is the config map of the stage.
 	Settings map[string]string
 	// Secrets has the values of the secrets of the stage.

@@ -52,10 +52,11 @@ type resultPrinter struct {
 	config          client.ConsumerConfig
 	count           uint64
 	isFollowing     bool
+	isLocal         bool
 	isJSON          bool
 	outputDirectory string
 
-	consumer       *client.Consumer
+	consumer       resultSource
 	rawOutput      io.Writer
 	isTerminal     bool
 	output         *bufio.Writer
@@ -86,6 +87,8 @@ type resultRecord struct {
 	Payload       *string `json:"payload,omitempty"`
 	PayloadBase64 []byte  `json:"payload_base64,omitempty"`
 	Path          string  `json:"path,omitempty"`
+
+	IsProvisional bool `json:"provisional,omitempty"`
 }
 
 func newConsumeCommand(connector *connector) *cobra.Command {
@@ -103,6 +106,7 @@ func newConsumeCommand(connector *connector) *cobra.Command {
 	flags.StringVar(&p.config.Name, "consumer", "", "`NAME` of the durable cursor (required)")
 	flags.StringVar(&p.config.Stage, "stage", "", "read only the stage of this `NAME`")
 	flags.BoolVar(&p.config.DeadLetters, "dead-letters", false, "read the messages that stages failed to process")
+	flags.BoolVar(&p.isLocal, "local", false, localFlagUsage)
 	flags.Uint64Var(&p.count, "count", 0, "exit after `N` results")
 	flags.BoolVar(&p.isFollowing, "follow", false, "wait for new results until interrupted")
 	flags.BoolVar(&p.isJSON, "json", false, "print one JSON object per result")
@@ -129,7 +133,7 @@ func (p *resultPrinter) run(ctx context.Context, in *invocation) (err error) {
 	}
 	startCtx, cancelStart := context.WithTimeout(ctx, p.timeout)
 	defer cancelStart()
-	if p.consumer, err = p.client.NewConsumer(startCtx, p.config); err != nil {
+	if p.consumer, err = p.openConsumer(startCtx); err != nil {
 		return err
 	}
 
@@ -235,6 +239,7 @@ func (p *resultPrinter) printResult(result client.Result) (err error) {
 	line := result.Payload
 	record := resultRecord{
 		Stage: result.Stage, Generation: result.Generation, Partition: result.Partition, Sequence: result.Sequence, ID: result.ID, Epoch: result.Epoch,
+		IsProvisional: result.IsProvisional,
 	}
 	switch {
 	case p.outputDirectory != "":

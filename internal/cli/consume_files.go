@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
@@ -17,6 +18,9 @@ import (
 )
 
 func formatResultFileName(result client.Result) string {
+	if result.IsProvisional {
+		return result.Stage + "-" + strings.ReplaceAll(result.ID, "/", "-")
+	}
 	if result.Generation > 0 {
 		return fmt.Sprintf("%s.g%d-%d-%012d", result.Stage, result.Generation, result.Partition, result.Sequence)
 	}

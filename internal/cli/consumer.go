@@ -14,15 +14,24 @@ import (
 )
 
 func newConsumerCommand(connector *connector) *cobra.Command {
-	var deadLetters bool
+	var deadLetters, isLocal bool
+	var stage string
 	deleteCommand := &cobra.Command{
 		Use: "delete PIPELINE NAME", Short: "Delete a consumer's cursor, so that it retains no results", Args: requireArguments(2),
 		RunE: connector.withClient(func(ctx context.Context, in *invocation) error {
-			config := client.ConsumerConfig{Pipeline: in.arguments[0], Name: in.arguments[1], DeadLetters: deadLetters}
+			config := client.ConsumerConfig{Pipeline: in.arguments[0], Name: in.arguments[1], Stage: stage, DeadLetters: deadLetters}
+			if isLocal {
+				return deleteLocalConsumer(ctx, in, config)
+			}
+			if stage != "" {
+				return errcode.New(errcode.InvalidArgument, "--stage needs --local")
+			}
 			return deleteConsumer(ctx, in, config)
 		}),
 	}
 	deleteCommand.Flags().BoolVar(&deadLetters, "dead-letters", false, "delete the cursor of the dead letters instead of the results")
+	deleteCommand.Flags().BoolVar(&isLocal, "local", false, "delete the cursor that consume --local has on one node")
+	deleteCommand.Flags().StringVar(&stage, "stage", "", "with --local: the `NAME` of the per-node stage, if there are several")
 	return newGroupCommand("consumer", "Manage the durable cursors of consumers",
 		addJSONFlag(&cobra.Command{
 			Use: "list PIPELINE", Short: "List the consumers with what they have yet to acknowledge", Args: requireArguments(1),

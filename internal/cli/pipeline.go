@@ -228,11 +228,12 @@ func showPipelineStatus(ctx context.Context, in *invocation) error {
 		header := table.Row{"stage", "partition", "node", "epoch", "state", "replicas", "inputs", "outputs", "backlog", "reason"}
 		printTable(in.Command, header, status.GetTasks(), func(task *furrowv1.TaskStatus) table.Row {
 			return table.Row{
-				task.GetStage(), task.GetPartition(), cmp.Or(task.GetNode(), "-"), task.GetEpoch(), task.GetState(),
+				task.GetStage(), formatPartition(task), cmp.Or(task.GetNode(), "-"), task.GetEpoch(), task.GetState(),
 				formatNames(task.GetReplicas()), formatCount(task.InputCount), formatCount(task.OutputCount), formatCount(task.BacklogCount),
 				task.GetReason(),
 			}
 		})
+		printPerNodeStages(in.Command, status.GetPerNodeStages())
 		printHealth(in.Command, status.GetName(), status.GetHealth())
 	})
 }

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"furrow.example/furrow/internal/node/status/overview"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
@@ -65,7 +65,7 @@ func confirmDeletion(ctx context.Context, in *invocation, name string) (pipeline
 	if err != nil {
 		return 0, err
 	}
-	if losses := slices.Concat(describeUnreadOutputs(consumers), describeTaskContents(status.GetTasks())); len(losses) > 0 {
+	if losses := slices.Concat(describeUnreadOutputs(consumers), describeTaskContents(status.GetTasks()), describePerNodeContents(status)); len(losses) > 0 {
 		in.PrintErrf("Deleting pipeline %s discards:\n  - %s\n", name, strings.Join(losses, "\n  - "))
 	} else {
 		in.PrintErrf("Pipeline %s has no unread results, no waiting messages and no state.\n", name)
@@ -108,7 +108,7 @@ func describeTaskContents(tasks []*furrowv1.TaskStatus) (losses []string) {
 		switch {
 		case task.GetKind() == "" || task.BacklogCount == nil:
 			loss = "any state and messages of stage " + task.GetStage() + ", which did not report them"
-		case task.GetKind() != overview.KindStateless:
+		case task.GetKind() != taskstatus.KindStateless:
 		case task.TimerCount == nil:
 			loss = "any timers of stage " + task.GetStage() + ", which did not report them"
 		case task.GetTimerCount() > 0:

@@ -13,6 +13,7 @@ import (
 	"furrow.example/furrow/internal/node/controlplane/scheduler"
 	"furrow.example/furrow/internal/node/dataplane/artifact"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
+	"furrow.example/furrow/internal/node/dataplane/nodetask"
 	"furrow.example/furrow/internal/node/dataplane/replog"
 	"furrow.example/furrow/internal/node/dataplane/runner"
 	"furrow.example/furrow/internal/node/dataplane/secret"
@@ -46,6 +47,7 @@ type Node struct {
 	Gateway     *gateway.Gateway
 	Health      *health.Monitor
 	Spool       *spool.Service
+	NodeTasks   *nodetask.Service
 	Query       *query.Service
 	Scheduler   *scheduler.Scheduler
 	Overview    *overview.Service
@@ -78,6 +80,10 @@ func New(env platform.Env, config Config) *Node {
 	n.Query.FindManifest, n.Query.SuspendPublishing = n.Logs.FindWitnessedManifest, n.Runner.SuspendPublishing
 	n.Query.CheckStart = n.Runner.CheckStart
 	n.Spool = spool.New(env, n.Control, n.Gateway, config.SpoolLimitBytes)
+	n.NodeTasks = nodetask.New(env, nodetask.Config{
+		Control: n.Control, Node: config.Control.Node, Spools: n.Spool, Artifacts: n.Artifacts, Launcher: config.Launcher, Pages: n.Runner.GetPageCache(),
+	})
+	n.Artifacts.ListNodeStages, n.Query.ListNodeTasks = n.NodeTasks.ListStages, n.NodeTasks.ListStatuses
 	n.Query.ListSpools = n.Spool.ListStatuses
 	n.Query.HasNeededArtifact = func() bool { return n.Artifacts.HasNeededCopy() || n.Secrets.HasNeededKey() }
 	n.Query.IsDownloading = n.Artifacts.IsDownloading

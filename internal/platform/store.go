@@ -32,13 +32,15 @@ const (
 	SpaceChunk
 	// SpaceSecret holds the sealed keys of secrets, from protocol version 4.
 	SpaceSecret
+	// SpaceNodeTask holds the logs and definitions of per-node tasks, from protocol version 4.
+	SpaceNodeTask
 )
 
 // RepairableSpaces lists the spaces whose owners can fetch a damaged record again, or report its loss.
-var RepairableSpaces = []Space{SpaceEntries, SpaceCache, SpaceArtifact, SpaceSpool, SpaceChunk, SpaceSecret}
+var RepairableSpaces = []Space{SpaceEntries, SpaceCache, SpaceArtifact, SpaceSpool, SpaceChunk, SpaceSecret, SpaceNodeTask}
 
 // SalvagedSpaces lists the spaces whose intact records outlive a corrupt disk.
-var SalvagedSpaces = []Space{SpaceEntries, SpaceSpool}
+var SalvagedSpaces = []Space{SpaceEntries, SpaceSpool, SpaceNodeTask}
 
 // IsRepairable reports whether s is one of RepairableSpaces.
 func (s Space) IsRepairable() bool { return slices.Contains(RepairableSpaces, s) }

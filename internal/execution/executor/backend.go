@@ -47,6 +47,7 @@ func NewTaskConfig(id ident.TaskID, pipeline *furrowv1.PipelineSpec) task.Config
 		Stage:       spec.GetDefinedName(stage),
 		Partition:   id.Partition(),
 		Parallelism: int(stage.Parallelism),
+		Node:        stage.Node,
 		Settings:    maps.Clone(stage.Config), // A handler that modified the original would change later replays.
 		Secrets:     task.NewSecrets(stage.Secrets),
 	}

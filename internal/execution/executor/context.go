@@ -17,6 +17,7 @@ import (
 // stepContext implements task.Context for one step, and collects its result.
 type stepContext struct {
 	step *Step
+	node string
 	// redactor applies to the errors that Record logs.
 	redactor *redact.Redactor
 	// mutex lets the goroutines of a handler emit outputs, change timers and access entries concurrently.
@@ -94,6 +95,7 @@ func (c *stepContext) BatchResult() []byte { return c.batchResult }
 func (c *stepContext) Now() time.Time      { return c.step.Time }
 func (c *stepContext) Epoch() uint64       { return c.step.Epoch }
 func (c *stepContext) IsReplay() bool      { return c.step.IsReplay }
+func (c *stepContext) Node() string        { return c.node }
 
 // GetBallot returns the Step.Ballot of an in-process handler's context. With it, a checker tells a restart from a failover.
 // It returns 0 for any other ctx.

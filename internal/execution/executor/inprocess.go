@@ -81,7 +81,7 @@ func (b *inProcessBackend) Process(steps []Step, report func(Result) error) (err
 	b.batch.pending = nil
 	for index := range steps {
 		ctx := newStepContext(&steps[index])
-		ctx.redactor = b.redactor
+		ctx.redactor, ctx.node = b.redactor, b.config.Node
 		b.stepCount++
 		if err := b.batch.provideResult(ctx, steps[index:], !b.isStateless); err != nil {
 			return err

@@ -120,6 +120,7 @@ func (b *backend) launchProcess() error {
 		return err
 	}
 	options.environment, options.redactor = appendSecrets(options.environment, b.taskConfig.Secrets), redact.New(b.taskConfig.Secrets)
+	options.environment = append(options.environment, nodeVariable+"="+b.taskConfig.Node)
 	if b.config.OpenOutput != nil {
 		options.stdout, options.stderr = b.config.OpenOutput(b.id, "stdout"), b.config.OpenOutput(b.id, "stderr")
 	}

@@ -24,6 +24,8 @@ const (
 	versionVariable   = "FURROW_TASK_PROTOCOL"
 	// socketVariable names the environment variable that holds the descriptor of the task's socket.
 	socketVariable = "FURROW_TASK_FD"
+	// nodeVariable holds task.Config.Node.
+	nodeVariable = "FURROW_TASK_NODE"
 
 	frameHeaderBytes = 5
 	maxFrameBytes    = task.MaxSnapshotBytes

@@ -65,7 +65,7 @@ func (s *server) handleRequest(frameType byte, size int) error {
 		if err != nil {
 			return err
 		}
-		config.Secrets = readSecrets()
+		config.Secrets, config.Node = readSecrets(), os.Getenv(nodeVariable)
 		s.backend = executor.NewInProcessBackend(s.factory, config)
 		traits, err := s.backend.Start()
 		if s.isKeyed = traits.IsKeyed; traits.Batch.MaxSize > 0 && s.version < limitVersion {

@@ -7,12 +7,19 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"furrow.example/furrow/errcode"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
 // IsPerNode reports whether stage has one task on each node that meets its constraints.
 func IsPerNode(stage *furrowv1.StageSpec) bool {
 	return stage.GetPlacement() == furrowv1.Placement_PLACEMENT_PER_NODE
+}
+
+// NewPerNodePublishError refuses a message for a per-node stage that is not spooled.
+func NewPerNodePublishError(stage *furrowv1.StageSpec) error {
+	return errcode.New(errcode.InvalidArgument, "stage %q has placement: per_node, so it reads only the spool of each node; "+
+		"publish on that node with `furrow publish --spool` or a spool producer", GetDefinedName(stage))
 }
 
 // HasConstraints reports whether stage requires any label.
@@ -81,6 +88,7 @@ func addPlacement(stage fields, parsed *furrowv1.StageSpec) {
 
 // checkPlacement also turns a list of one value into a plain constraint.
 func checkPlacement(stage *furrowv1.StageSpec) *violation {
+	stage.Node = ""
 	for _, key := range slices.Sorted(maps.Keys(stage.ConstraintLists)) {
 		values := slices.Compact(slices.Sorted(slices.Values(stage.ConstraintLists[key].GetValues())))
 		switch _, isRepeated := stage.Constraints[key]; {

@@ -55,6 +55,10 @@ var requiredRoles = map[string]pki.Role{
 	rpc.FurrowServiceAcknowledgeProcedure:       pki.RoleRead,
 	rpc.FurrowServiceDeleteConsumerProcedure:    pki.RoleRead,
 	rpc.FurrowServiceConsumeStreamProcedure:     pki.RoleRead,
+
+	rpc.SpoolServiceFetchLocalProcedure:          pki.RoleRead,
+	rpc.SpoolServiceAcknowledgeLocalProcedure:    pki.RoleRead,
+	rpc.SpoolServiceDeleteLocalConsumerProcedure: pki.RoleRead,
 }
 
 type claimsKey struct{}

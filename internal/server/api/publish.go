@@ -218,6 +218,14 @@ func listSourceTasks(pipeline *controlstate.Pipeline, stageName string, groupInd
 
 // findSourceIndex returns the index of the source that a producer is bound to or, without groupIndex, of the named one.
 func findSourceIndex(pipeline *controlstate.Pipeline, stageName string, groupIndex *uint32) (int, error) {
+	index, err := selectSourceIndex(pipeline, stageName, groupIndex)
+	if err == nil && spec.IsPerNode(pipeline.Spec.GetStages()[index]) {
+		return 0, spec.NewPerNodePublishError(pipeline.Spec.GetStages()[index])
+	}
+	return index, err
+}
+
+func selectSourceIndex(pipeline *controlstate.Pipeline, stageName string, groupIndex *uint32) (int, error) {
 	if groupIndex == nil {
 		return wire.SelectSource(pipeline.Spec, stageName)
 	}

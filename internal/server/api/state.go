@@ -97,6 +97,9 @@ func (s *server) findTransferTask(ctx context.Context, transfer *furrowv1.StateT
 			pipeline.Spec.GetName(), pipeline.Revision, transfer.GetRevision())
 	}
 	id, err := findTask(pipeline, transfer.GetStage(), transfer.GetPartition())
+	if err == nil && pipeline.IsCollector(id) {
+		err = errcode.New(errcode.InvalidArgument, "stage %q has placement: per_node, so its state stays on each node, and cannot be exported or imported", transfer.GetStage())
+	}
 	return pipeline, id, err
 }
 

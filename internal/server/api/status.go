@@ -34,7 +34,7 @@ func (s *server) GetPipelineStatus(
 	}
 	status := &furrowv1.PipelineStatus{
 		Name: pipeline.Spec.GetName(), Id: uint64(pipeline.ID), Revision: pipeline.Revision, IsPaused: pipeline.IsPaused,
-		Health: table.summarizeHealth(pipeline),
+		Health: table.summarizeHealth(pipeline), PerNodeStages: table.perNode[pipeline.ID],
 	}
 	for _, row := range table.rows[pipeline.ID] {
 		status.Tasks = append(status.Tasks, row.TaskStatus)
@@ -91,6 +91,7 @@ func (s *server) GetOverview(
 		detail.Secrets, err = s.describeSecrets(ctx, detail.GetName())
 		for _, stage := range detail.GetStages() {
 			stage.Health = redactHealth(ctx, stage.GetHealth())
+			redactNodeTasks(ctx, stage.GetPerNode())
 		}
 		for _, task := range detail.GetTasks() {
 			redactTaskStatus(ctx, task)

@@ -26,6 +26,9 @@ func (s *server) GetTaskLogs(
 	if err != nil {
 		return nil, err
 	}
+	if pipeline.IsCollector(task) && request.Msg.GetNode() == "" {
+		return nil, errcode.New(errcode.InvalidArgument, "stage %q has placement: per_node, so a node is required; pass --node", request.Msg.GetStage())
+	}
 	node, err := readState(ctx, s, func(state *controlstate.State) (string, error) {
 		return selectLogNode(state, task, request.Msg)
 	})

@@ -19,6 +19,8 @@ type taskTable struct {
 	// byOwner holds the rows of live owners.
 	byOwner map[string]map[ident.TaskID]*overview.TaskRow
 	reports map[string]*querypb.Report
+	// perNode holds the per-node stages of the pipelines that have any.
+	perNode map[ident.PipelineID][]*furrowv1.PerNodeStatus
 }
 
 func (t *taskTable) summarizeHealth(pipeline *controlstate.Pipeline) *furrowv1.Health {
@@ -26,7 +28,7 @@ func (t *taskTable) summarizeHealth(pipeline *controlstate.Pipeline) *furrowv1.H
 	for _, row := range t.rows[pipeline.ID] {
 		parts = append(parts, row.GetHealth())
 	}
-	return health.Summarize(parts)
+	return overview.AddNodeTaskHealth(health.Summarize(parts), t.perNode[pipeline.ID]...)
 }
 
 // visitPipelines calls visit on the event loop. Several short events keep a large cluster's status from delaying heartbeats.
@@ -40,15 +42,22 @@ func (s *server) visitPipelines(ctx context.Context, pipelines []*controlstate.P
 	return nil
 }
 
-// describeTasks sends request to the live owners of the tasks of pipelines and to otherNodes, and returns the status of
+// describeTasks sends request to the live nodes that run tasks of pipelines and to otherNodes, and returns the status of
 // every task.
 func (s *server) describeTasks(
 	ctx context.Context, pipelines []*controlstate.Pipeline, request *querypb.Request, otherNodes ...string,
 ) (*taskTable, error) {
 	table := &taskTable{rows: map[ident.PipelineID][]*overview.TaskRow{}, byOwner: map[string]map[ident.TaskID]*overview.TaskRow{}}
-	err := s.visitPipelines(ctx, pipelines, func(chunk []*controlstate.Pipeline) { s.addTaskRecords(table, chunk) })
+	var nodes []*controlstate.Node
+	err := s.visitPipelines(ctx, pipelines, func(chunk []*controlstate.Pipeline) {
+		s.addTaskRecords(table, chunk)
+		nodes = s.node.Control.State().Nodes()
+	})
 	if err != nil {
 		return nil, err
+	}
+	for _, pipeline := range pipelines {
+		otherNodes = append(otherNodes, overview.ListPerNodeHosts(nodes, pipeline)...)
 	}
 	for owner := range table.byOwner {
 		otherNodes = append(otherNodes, owner)
@@ -63,6 +72,7 @@ func (s *server) describeTasks(
 			redactTaskStatus(ctx, row.TaskStatus)
 		}
 	}
+	table.addPerNodeStages(ctx, nodes, pipelines)
 	return table, nil
 }
 

@@ -125,6 +125,9 @@ func (s *server) checkUpdate(ctx context.Context, current *controlstate.Pipeline
 	}
 	explainState := func(stageName string, ignoresKeyed bool) (string, error) {
 		stageIndex, _ := spec.FindStage(current.Spec, stageName)
+		if spec.IsPerNode(current.Spec.GetStages()[stageIndex]) {
+			return s.explainPerNodeState(ctx, current, stageName, spec.GetStage(definition, stageName) == nil)
+		}
 		return s.explainStageState(ctx, current, stageIndex, ignoresKeyed)
 	}
 	if err := spec.CheckUpdate(previous, definition, discardedStages, explainState); err != nil || hasSameGraph {

@@ -28,7 +28,7 @@ import (
 const (
 	// SettleTimeout is the virtual time that a cluster has to recover after faults have ended.
 	SettleTimeout = time.Minute
-	// SpoolLimitBytes is that of every node.
+	// SpoolLimitBytes is the default of every node.
 	SpoolLimitBytes = 64 << 20
 	submitTimeout   = 5 * time.Second
 	pollInterval    = 20 * time.Millisecond
@@ -55,6 +55,8 @@ type Options struct {
 	EditNode func(index int, record *controlstate.Node)
 	// ProtocolVersion is the version that all nodes announce, if it is not the current one.
 	ProtocolVersion uint32
+	// SpoolLimitBytes, if not 0, replaces the default.
+	SpoolLimitBytes int64
 	// WrapLauncher, if set, replaces the launcher of each node, for example to make steps take time.
 	WrapLauncher func(platform.Clock, executor.Launcher) executor.Launcher
 }
@@ -80,6 +82,7 @@ type Cluster struct {
 
 	editNode        func(int, *controlstate.Node)
 	protocolVersion uint32
+	spoolLimitBytes int64
 	wrapLauncher    func(platform.Clock, executor.Launcher) executor.Launcher
 }
 
@@ -96,7 +99,7 @@ func StartCluster(options Options) (*Cluster, error) {
 		enrollmentCounts: map[string]int{},
 	}
 	c.editNode, c.protocolVersion = options.EditNode, options.ProtocolVersion
-	c.wrapLauncher = options.WrapLauncher
+	c.wrapLauncher, c.spoolLimitBytes = options.WrapLauncher, cmp.Or(options.SpoolLimitBytes, SpoolLimitBytes)
 	maps.Copy(c.handlers, options.Handlers)
 	c.World.Link = cmp.Or(options.Link, RadioLink)
 	if options.Mesh != nil {
@@ -143,7 +146,7 @@ func (c *Cluster) AddNode() *sim.Host {
 			}},
 			Launcher:        launcher,
 			Secrets:         c.newSecretConfig(env.Self),
-			SpoolLimitBytes: SpoolLimitBytes,
+			SpoolLimitBytes: c.spoolLimitBytes,
 		}
 		if c.editNode != nil {
 			c.editNode(index, &config.Control.Node)

@@ -97,6 +97,19 @@ func TestSpoolUnderRandomFaults(t *testing.T) {
 	}
 }
 
+func TestPerNodeStagesUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	totals, seedCount := runTrials(t, simulator.RunPerNodeTrial)
+	if seedCount >= defaultSeedCount {
+		for _, name := range []string{
+			"results", "dead letters", "local results", "checked acknowledgement", "drones with a report", "drones with held outputs", "refused by a full spool",
+			"operator: update", "operator: rescale", "operator: discard", "retired code launched", "entries handed over", "fault: stale disk", "fault: power loss",
+		} {
+			require.Positive(t, totals[name], name)
+		}
+	}
+}
+
 func TestGraphChangesUnderRandomFaults(t *testing.T) {
 	t.Parallel()
 	totals, seedCount := runTrials(t, simulator.RunChangeTrial)
@@ -139,5 +152,6 @@ func TestSeedReproducesTheRun(t *testing.T) {
 	}
 	require.Equal(t, simulator.RunChangeTrial(1), simulator.RunChangeTrial(1))
 	require.Equal(t, simulator.RunBatchTrial(1), simulator.RunBatchTrial(1))
+	require.Equal(t, simulator.RunPerNodeTrial(1), simulator.RunPerNodeTrial(1))
 	require.NotEqual(t, simulator.RunTrial(0).Digest, simulator.RunTrial(1).Digest)
 }

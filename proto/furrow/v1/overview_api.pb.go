@@ -487,7 +487,9 @@ type StageSummary struct {
 	Activity    *Activity              `protobuf:"bytes,4,opt,name=activity,proto3" json:"activity,omitempty"`
 	Health      *Health                `protobuf:"bytes,5,opt,name=health,proto3" json:"health,omitempty"`
 	// The source or sink of the stage, such as "mqtt source", if it has one.
-	Connector     string `protobuf:"bytes,230,opt,name=connector,proto3" json:"connector,omitempty"`
+	Connector string `protobuf:"bytes,230,opt,name=connector,proto3" json:"connector,omitempty"`
+	// Set for a stage with placement: per_node, whose activity is that of its collector. A node that has not been sampled counts as absent.
+	PerNode       *PerNodeStatus `protobuf:"bytes,220,opt,name=per_node,json=perNode,proto3" json:"per_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -562,6 +564,13 @@ func (x *StageSummary) GetConnector() string {
 		return x.Connector
 	}
 	return ""
+}
+
+func (x *StageSummary) GetPerNode() *PerNodeStatus {
+	if x != nil {
+		return x.PerNode
+	}
+	return nil
 }
 
 // Event is a change of one node, with the tasks that left the node because of it.
@@ -777,7 +786,7 @@ var File_furrow_v1_overview_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_overview_api_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfurrow/v1/overview_api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/cluster_api.proto\x1a\x1afurrow/v1/health_api.proto\x1a\x1cfurrow/v1/pipeline_api.proto\x1a\x1afurrow/v1/secret_api.proto\"H\n" +
+	"\x1cfurrow/v1/overview_api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/cluster_api.proto\x1a\x1afurrow/v1/health_api.proto\x1a\x1cfurrow/v1/per_node_api.proto\x1a\x1cfurrow/v1/pipeline_api.proto\x1a\x1afurrow/v1/secret_api.proto\"H\n" +
 	"\x12GetOverviewRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x16\n" +
 	"\x06filter\x18\x02 \x01(\tR\x06filter\"\xe6\x04\n" +
@@ -826,14 +835,15 @@ const file_furrow_v1_overview_api_proto_rawDesc = "" +
 	"\x06stages\x18\x04 \x03(\v2\x17.furrow.v1.StageSummaryR\x06stages\x12+\n" +
 	"\x05tasks\x18\x05 \x03(\v2\x15.furrow.v1.TaskStatusR\x05tasks\x12)\n" +
 	"\x06health\x18\x06 \x01(\v2\x11.furrow.v1.HealthR\x06health\x12,\n" +
-	"\asecrets\x18\xf0\x01 \x03(\v2\x11.furrow.v1.SecretR\asecrets\"\xd7\x01\n" +
+	"\asecrets\x18\xf0\x01 \x03(\v2\x11.furrow.v1.SecretR\asecrets\"\x8d\x02\n" +
 	"\fStageSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06inputs\x18\x02 \x03(\tR\x06inputs\x12 \n" +
 	"\vparallelism\x18\x03 \x01(\rR\vparallelism\x12/\n" +
 	"\bactivity\x18\x04 \x01(\v2\x13.furrow.v1.ActivityR\bactivity\x12)\n" +
 	"\x06health\x18\x05 \x01(\v2\x11.furrow.v1.HealthR\x06health\x12\x1d\n" +
-	"\tconnector\x18\xe6\x01 \x01(\tR\tconnector\"\xfa\x03\n" +
+	"\tconnector\x18\xe6\x01 \x01(\tR\tconnector\x124\n" +
+	"\bper_node\x18\xdc\x01 \x01(\v2\x18.furrow.v1.PerNodeStatusR\aperNode\"\xfa\x03\n" +
 	"\x05Event\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x04R\x05ageMs\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x12\n" +
@@ -891,6 +901,7 @@ var file_furrow_v1_overview_api_proto_goTypes = []any{
 	(*Health)(nil),             // 11: furrow.v1.Health
 	(*TaskStatus)(nil),         // 12: furrow.v1.TaskStatus
 	(*Secret)(nil),             // 13: furrow.v1.Secret
+	(*PerNodeStatus)(nil),      // 14: furrow.v1.PerNodeStatus
 }
 var file_furrow_v1_overview_api_proto_depIdxs = []int32{
 	10, // 0: furrow.v1.Overview.nodes:type_name -> furrow.v1.Node
@@ -908,12 +919,13 @@ var file_furrow_v1_overview_api_proto_depIdxs = []int32{
 	13, // 12: furrow.v1.PipelineDetail.secrets:type_name -> furrow.v1.Secret
 	2,  // 13: furrow.v1.StageSummary.activity:type_name -> furrow.v1.Activity
 	11, // 14: furrow.v1.StageSummary.health:type_name -> furrow.v1.Health
-	7,  // 15: furrow.v1.Event.quorum_loss:type_name -> furrow.v1.QuorumLoss
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	14, // 15: furrow.v1.StageSummary.per_node:type_name -> furrow.v1.PerNodeStatus
+	7,  // 16: furrow.v1.Event.quorum_loss:type_name -> furrow.v1.QuorumLoss
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_overview_api_proto_init() }
@@ -923,6 +935,7 @@ func file_furrow_v1_overview_api_proto_init() {
 	}
 	file_furrow_v1_cluster_api_proto_init()
 	file_furrow_v1_health_api_proto_init()
+	file_furrow_v1_per_node_api_proto_init()
 	file_furrow_v1_pipeline_api_proto_init()
 	file_furrow_v1_secret_api_proto_init()
 	file_furrow_v1_overview_api_proto_msgTypes[6].OneofWrappers = []any{}

@@ -290,6 +290,8 @@ type StageSpec struct {
 	ConstraintLists map[string]*LabelValues `protobuf:"bytes,211,rep,name=constraint_lists,json=constraintLists,proto3" json:"constraint_lists,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// It requires protocol version 4.
 	Placement Placement `protobuf:"varint,210,opt,name=placement,proto3,enum=furrow.v1.Placement" json:"placement,omitempty"`
+	// Internal to the nodes, which ignore it in requests: the node on which this copy of a per-node stage runs.
+	Node string `protobuf:"bytes,212,opt,name=node,proto3" json:"node,omitempty"`
 	// The cores reserved for each task.
 	Cpu float64 `protobuf:"fixed64,8,opt,name=cpu,proto3" json:"cpu,omitempty"`
 	// The memory reserved for each task, and the limit of a subprocess task.
@@ -432,6 +434,13 @@ func (x *StageSpec) GetPlacement() Placement {
 		return x.Placement
 	}
 	return Placement_PLACEMENT_UNSPECIFIED
+}
+
+func (x *StageSpec) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
 }
 
 func (x *StageSpec) GetCpu() float64 {
@@ -655,7 +664,7 @@ const file_furrow_v1_pipeline_proto_rawDesc = "" +
 	"hasResults\x12(\n" +
 	"\x10has_dead_letters\x18\x05 \x01(\bR\x0ehasDeadLetters\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x06 \x01(\bR\tisDeleted\"\x89\n" +
+	"is_deleted\x18\x06 \x01(\bR\tisDeleted\"\x9e\n" +
 	"\n" +
 	"\tStageSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -669,7 +678,8 @@ const file_furrow_v1_pipeline_proto_rawDesc = "" +
 	"\vparallelism\x18\x06 \x01(\rR\vparallelism\x12G\n" +
 	"\vconstraints\x18\a \x03(\v2%.furrow.v1.StageSpec.ConstraintsEntryR\vconstraints\x12U\n" +
 	"\x10constraint_lists\x18\xd3\x01 \x03(\v2).furrow.v1.StageSpec.ConstraintListsEntryR\x0fconstraintLists\x123\n" +
-	"\tplacement\x18\xd2\x01 \x01(\x0e2\x14.furrow.v1.PlacementR\tplacement\x12\x10\n" +
+	"\tplacement\x18\xd2\x01 \x01(\x0e2\x14.furrow.v1.PlacementR\tplacement\x12\x13\n" +
+	"\x04node\x18\xd4\x01 \x01(\tR\x04node\x12\x10\n" +
 	"\x03cpu\x18\b \x01(\x01R\x03cpu\x12!\n" +
 	"\fmemory_bytes\x18\t \x01(\x04R\vmemoryBytes\x12\x18\n" +
 	"\astandby\x18\n" +

@@ -508,6 +508,7 @@ type PipelineStatus struct {
 	Revision      uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	IsPaused      bool                   `protobuf:"varint,4,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
 	Tasks         []*TaskStatus          `protobuf:"bytes,5,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	PerNodeStages []*PerNodeStatus       `protobuf:"bytes,220,rep,name=per_node_stages,json=perNodeStages,proto3" json:"per_node_stages,omitempty"`
 	Health        *Health                `protobuf:"bytes,50,opt,name=health,proto3" json:"health,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -578,6 +579,13 @@ func (x *PipelineStatus) GetTasks() []*TaskStatus {
 	return nil
 }
 
+func (x *PipelineStatus) GetPerNodeStages() []*PerNodeStatus {
+	if x != nil {
+		return x.PerNodeStages
+	}
+	return nil
+}
+
 func (x *PipelineStatus) GetHealth() *Health {
 	if x != nil {
 		return x.Health
@@ -610,6 +618,8 @@ type TaskStatus struct {
 	// The pending timers. An owner of an earlier release does not report them.
 	TimerCount    *uint64 `protobuf:"varint,161,opt,name=timer_count,json=timerCount,proto3,oneof" json:"timer_count,omitempty"`
 	RetainedBytes *int64  `protobuf:"varint,14,opt,name=retained_bytes,json=retainedBytes,proto3,oneof" json:"retained_bytes,omitempty"`
+	// The task runs no code. It receives the outputs that the tasks of a per-node stage upload, and passes them on.
+	IsCollector bool `protobuf:"varint,220,opt,name=is_collector,json=isCollector,proto3" json:"is_collector,omitempty"`
 	// The task's id in the logs of the nodes.
 	Id string `protobuf:"bytes,15,opt,name=id,proto3" json:"id,omitempty"`
 	// "stateless", "keyed" or "stateful"; empty unless the owner has started the present code and answered.
@@ -752,6 +762,13 @@ func (x *TaskStatus) GetRetainedBytes() int64 {
 		return *x.RetainedBytes
 	}
 	return 0
+}
+
+func (x *TaskStatus) GetIsCollector() bool {
+	if x != nil {
+		return x.IsCollector
+	}
+	return false
 }
 
 func (x *TaskStatus) GetId() string {
@@ -1113,7 +1130,7 @@ var File_furrow_v1_pipeline_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_pipeline_api_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfurrow/v1/pipeline_api.proto\x12\tfurrow.v1\x1a\x1afurrow/v1/health_api.proto\x1a\x18furrow/v1/pipeline.proto\"\x99\x02\n" +
+	"\x1cfurrow/v1/pipeline_api.proto\x12\tfurrow.v1\x1a\x1afurrow/v1/health_api.proto\x1a\x1cfurrow/v1/per_node_api.proto\x1a\x18furrow/v1/pipeline.proto\"\x99\x02\n" +
 	"\bPipeline\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1a\n" +
@@ -1149,14 +1166,15 @@ const file_furrow_v1_pipeline_api_proto_rawDesc = "" +
 	"\x15ListPipelinesResponse\x121\n" +
 	"\tpipelines\x18\x01 \x03(\v2\x13.furrow.v1.PipelineR\tpipelines\".\n" +
 	"\x18GetPipelineStatusRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xc5\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x88\x02\n" +
 	"\x0ePipelineStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x1b\n" +
 	"\tis_paused\x18\x04 \x01(\bR\bisPaused\x12+\n" +
-	"\x05tasks\x18\x05 \x03(\v2\x15.furrow.v1.TaskStatusR\x05tasks\x12)\n" +
-	"\x06health\x182 \x01(\v2\x11.furrow.v1.HealthR\x06health\"\x8b\x05\n" +
+	"\x05tasks\x18\x05 \x03(\v2\x15.furrow.v1.TaskStatusR\x05tasks\x12A\n" +
+	"\x0fper_node_stages\x18\xdc\x01 \x03(\v2\x18.furrow.v1.PerNodeStatusR\rperNodeStages\x12)\n" +
+	"\x06health\x182 \x01(\v2\x11.furrow.v1.HealthR\x06health\"\xaf\x05\n" +
 	"\n" +
 	"TaskStatus\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x14\n" +
@@ -1176,7 +1194,8 @@ const file_furrow_v1_pipeline_api_proto_rawDesc = "" +
 	"\rbacklog_count\x18\r \x01(\x04H\x02R\fbacklogCount\x88\x01\x01\x12%\n" +
 	"\vtimer_count\x18\xa1\x01 \x01(\x04H\x03R\n" +
 	"timerCount\x88\x01\x01\x12*\n" +
-	"\x0eretained_bytes\x18\x0e \x01(\x03H\x04R\rretainedBytes\x88\x01\x01\x12\x0e\n" +
+	"\x0eretained_bytes\x18\x0e \x01(\x03H\x04R\rretainedBytes\x88\x01\x01\x12\"\n" +
+	"\fis_collector\x18\xdc\x01 \x01(\bR\visCollector\x12\x0e\n" +
 	"\x02id\x18\x0f \x01(\tR\x02id\x12\x13\n" +
 	"\x04kind\x18\xa0\x01 \x01(\tR\x04kind\x12)\n" +
 	"\x06health\x182 \x01(\v2\x11.furrow.v1.HealthR\x06healthB\x0e\n" +
@@ -1241,6 +1260,7 @@ var file_furrow_v1_pipeline_api_proto_goTypes = []any{
 	(*PipelineSpec)(nil),              // 15: furrow.v1.PipelineSpec
 	(*PipelineLayout)(nil),            // 16: furrow.v1.PipelineLayout
 	(*Health)(nil),                    // 17: furrow.v1.Health
+	(*PerNodeStatus)(nil),             // 18: furrow.v1.PerNodeStatus
 }
 var file_furrow_v1_pipeline_api_proto_depIdxs = []int32{
 	15, // 0: furrow.v1.Pipeline.spec:type_name -> furrow.v1.PipelineSpec
@@ -1250,13 +1270,14 @@ var file_furrow_v1_pipeline_api_proto_depIdxs = []int32{
 	15, // 4: furrow.v1.UpdatePipelineRequest.spec:type_name -> furrow.v1.PipelineSpec
 	0,  // 5: furrow.v1.ListPipelinesResponse.pipelines:type_name -> furrow.v1.Pipeline
 	8,  // 6: furrow.v1.PipelineStatus.tasks:type_name -> furrow.v1.TaskStatus
-	17, // 7: furrow.v1.PipelineStatus.health:type_name -> furrow.v1.Health
-	17, // 8: furrow.v1.TaskStatus.health:type_name -> furrow.v1.Health
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	18, // 7: furrow.v1.PipelineStatus.per_node_stages:type_name -> furrow.v1.PerNodeStatus
+	17, // 8: furrow.v1.PipelineStatus.health:type_name -> furrow.v1.Health
+	17, // 9: furrow.v1.TaskStatus.health:type_name -> furrow.v1.Health
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_pipeline_api_proto_init() }
@@ -1265,6 +1286,7 @@ func file_furrow_v1_pipeline_api_proto_init() {
 		return
 	}
 	file_furrow_v1_health_api_proto_init()
+	file_furrow_v1_per_node_api_proto_init()
 	file_furrow_v1_pipeline_proto_init()
 	file_furrow_v1_pipeline_api_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}

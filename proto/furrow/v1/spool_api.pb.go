@@ -181,7 +181,7 @@ type SpoolResponse struct {
 	// The messages of the producer that were fsynced on this node, in all requests, and their running hash.
 	SpooledCount uint64 `protobuf:"varint,1,opt,name=spooled_count,json=spooledCount,proto3" json:"spooled_count,omitempty"`
 	Hash         uint64 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
-	// How many of them have been uploaded and fsynced on three nodes.
+	// How many of them have been uploaded and fsynced on three nodes. For a per-node stage, that applies to all outputs that derive from them.
 	AcknowledgedCount uint64 `protobuf:"varint,3,opt,name=acknowledged_count,json=acknowledgedCount,proto3" json:"acknowledged_count,omitempty"`
 	// Later requests repeat these two, so that they reach the same stage.
 	PipelineId    uint64 `protobuf:"varint,4,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
@@ -363,8 +363,9 @@ type Spool struct {
 	ApiAddress string `protobuf:"bytes,3,opt,name=api_address,json=apiAddress,proto3" json:"api_address,omitempty"`
 	// Empty in a report about the whole disk.
 	Pipeline string `protobuf:"bytes,4,opt,name=pipeline,proto3" json:"pipeline,omitempty"`
-	Stage    string `protobuf:"bytes,5,opt,name=stage,proto3" json:"stage,omitempty"`
-	// "empty", "uploading", "waiting", or one that needs an operator:
+	// The outputs of a per-node task have the name of its stage, followed by "@outputs".
+	Stage string `protobuf:"bytes,5,opt,name=stage,proto3" json:"stage,omitempty"`
+	// "empty", "uploading", "processing" (by a per-node task), "waiting", or one that needs an operator:
 	// "held": its messages wait for ReleaseSpool or DiscardSpool.
 	// "loss": it has no messages, and reports that some may be lost.
 	State string `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
@@ -659,7 +660,7 @@ var File_furrow_v1_spool_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_spool_api_proto_rawDesc = "" +
 	"\n" +
-	"\x19furrow/v1/spool_api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/message_api.proto\"\xe8\x03\n" +
+	"\x19furrow/v1/spool_api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/message_api.proto\x1a\x1cfurrow/v1/per_node_api.proto\"\xe8\x03\n" +
 	"\fSpoolRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\tR\x05stage\x12.\n" +
@@ -712,13 +713,17 @@ const file_furrow_v1_spool_api_proto_rawDesc = "" +
 	"\x14ReleaseSpoolResponse\"%\n" +
 	"\x13DiscardSpoolRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x16\n" +
-	"\x14DiscardSpoolResponse2\xb7\x02\n" +
+	"\x14DiscardSpoolResponse2\xc5\x04\n" +
 	"\fSpoolService\x12:\n" +
 	"\x05Spool\x12\x17.furrow.v1.SpoolRequest\x1a\x18.furrow.v1.SpoolResponse\x12I\n" +
 	"\n" +
 	"ListSpools\x12\x1c.furrow.v1.ListSpoolsRequest\x1a\x1d.furrow.v1.ListSpoolsResponse\x12O\n" +
 	"\fReleaseSpool\x12\x1e.furrow.v1.ReleaseSpoolRequest\x1a\x1f.furrow.v1.ReleaseSpoolResponse\x12O\n" +
-	"\fDiscardSpool\x12\x1e.furrow.v1.DiscardSpoolRequest\x1a\x1f.furrow.v1.DiscardSpoolResponseB0Z.furrow.example/furrow/proto/furrow/v1;furrowv1b\x06proto3"
+	"\fDiscardSpool\x12\x1e.furrow.v1.DiscardSpoolRequest\x1a\x1f.furrow.v1.DiscardSpoolResponse\x12I\n" +
+	"\n" +
+	"FetchLocal\x12\x1c.furrow.v1.FetchLocalRequest\x1a\x1d.furrow.v1.FetchLocalResponse\x12[\n" +
+	"\x10AcknowledgeLocal\x12\".furrow.v1.AcknowledgeLocalRequest\x1a#.furrow.v1.AcknowledgeLocalResponse\x12d\n" +
+	"\x13DeleteLocalConsumer\x12%.furrow.v1.DeleteLocalConsumerRequest\x1a&.furrow.v1.DeleteLocalConsumerResponseB0Z.furrow.example/furrow/proto/furrow/v1;furrowv1b\x06proto3"
 
 var (
 	file_furrow_v1_spool_api_proto_rawDescOnce sync.Once
@@ -734,33 +739,45 @@ func file_furrow_v1_spool_api_proto_rawDescGZIP() []byte {
 
 var file_furrow_v1_spool_api_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_furrow_v1_spool_api_proto_goTypes = []any{
-	(*SpoolRequest)(nil),         // 0: furrow.v1.SpoolRequest
-	(*SpoolResponse)(nil),        // 1: furrow.v1.SpoolResponse
-	(*ListSpoolsRequest)(nil),    // 2: furrow.v1.ListSpoolsRequest
-	(*ListSpoolsResponse)(nil),   // 3: furrow.v1.ListSpoolsResponse
-	(*Spool)(nil),                // 4: furrow.v1.Spool
-	(*ReleaseSpoolRequest)(nil),  // 5: furrow.v1.ReleaseSpoolRequest
-	(*ReleaseSpoolResponse)(nil), // 6: furrow.v1.ReleaseSpoolResponse
-	(*DiscardSpoolRequest)(nil),  // 7: furrow.v1.DiscardSpoolRequest
-	(*DiscardSpoolResponse)(nil), // 8: furrow.v1.DiscardSpoolResponse
-	(*Message)(nil),              // 9: furrow.v1.Message
+	(*SpoolRequest)(nil),                // 0: furrow.v1.SpoolRequest
+	(*SpoolResponse)(nil),               // 1: furrow.v1.SpoolResponse
+	(*ListSpoolsRequest)(nil),           // 2: furrow.v1.ListSpoolsRequest
+	(*ListSpoolsResponse)(nil),          // 3: furrow.v1.ListSpoolsResponse
+	(*Spool)(nil),                       // 4: furrow.v1.Spool
+	(*ReleaseSpoolRequest)(nil),         // 5: furrow.v1.ReleaseSpoolRequest
+	(*ReleaseSpoolResponse)(nil),        // 6: furrow.v1.ReleaseSpoolResponse
+	(*DiscardSpoolRequest)(nil),         // 7: furrow.v1.DiscardSpoolRequest
+	(*DiscardSpoolResponse)(nil),        // 8: furrow.v1.DiscardSpoolResponse
+	(*Message)(nil),                     // 9: furrow.v1.Message
+	(*FetchLocalRequest)(nil),           // 10: furrow.v1.FetchLocalRequest
+	(*AcknowledgeLocalRequest)(nil),     // 11: furrow.v1.AcknowledgeLocalRequest
+	(*DeleteLocalConsumerRequest)(nil),  // 12: furrow.v1.DeleteLocalConsumerRequest
+	(*FetchLocalResponse)(nil),          // 13: furrow.v1.FetchLocalResponse
+	(*AcknowledgeLocalResponse)(nil),    // 14: furrow.v1.AcknowledgeLocalResponse
+	(*DeleteLocalConsumerResponse)(nil), // 15: furrow.v1.DeleteLocalConsumerResponse
 }
 var file_furrow_v1_spool_api_proto_depIdxs = []int32{
-	9, // 0: furrow.v1.SpoolRequest.messages:type_name -> furrow.v1.Message
-	4, // 1: furrow.v1.ListSpoolsResponse.spools:type_name -> furrow.v1.Spool
-	0, // 2: furrow.v1.SpoolService.Spool:input_type -> furrow.v1.SpoolRequest
-	2, // 3: furrow.v1.SpoolService.ListSpools:input_type -> furrow.v1.ListSpoolsRequest
-	5, // 4: furrow.v1.SpoolService.ReleaseSpool:input_type -> furrow.v1.ReleaseSpoolRequest
-	7, // 5: furrow.v1.SpoolService.DiscardSpool:input_type -> furrow.v1.DiscardSpoolRequest
-	1, // 6: furrow.v1.SpoolService.Spool:output_type -> furrow.v1.SpoolResponse
-	3, // 7: furrow.v1.SpoolService.ListSpools:output_type -> furrow.v1.ListSpoolsResponse
-	6, // 8: furrow.v1.SpoolService.ReleaseSpool:output_type -> furrow.v1.ReleaseSpoolResponse
-	8, // 9: furrow.v1.SpoolService.DiscardSpool:output_type -> furrow.v1.DiscardSpoolResponse
-	6, // [6:10] is the sub-list for method output_type
-	2, // [2:6] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	9,  // 0: furrow.v1.SpoolRequest.messages:type_name -> furrow.v1.Message
+	4,  // 1: furrow.v1.ListSpoolsResponse.spools:type_name -> furrow.v1.Spool
+	0,  // 2: furrow.v1.SpoolService.Spool:input_type -> furrow.v1.SpoolRequest
+	2,  // 3: furrow.v1.SpoolService.ListSpools:input_type -> furrow.v1.ListSpoolsRequest
+	5,  // 4: furrow.v1.SpoolService.ReleaseSpool:input_type -> furrow.v1.ReleaseSpoolRequest
+	7,  // 5: furrow.v1.SpoolService.DiscardSpool:input_type -> furrow.v1.DiscardSpoolRequest
+	10, // 6: furrow.v1.SpoolService.FetchLocal:input_type -> furrow.v1.FetchLocalRequest
+	11, // 7: furrow.v1.SpoolService.AcknowledgeLocal:input_type -> furrow.v1.AcknowledgeLocalRequest
+	12, // 8: furrow.v1.SpoolService.DeleteLocalConsumer:input_type -> furrow.v1.DeleteLocalConsumerRequest
+	1,  // 9: furrow.v1.SpoolService.Spool:output_type -> furrow.v1.SpoolResponse
+	3,  // 10: furrow.v1.SpoolService.ListSpools:output_type -> furrow.v1.ListSpoolsResponse
+	6,  // 11: furrow.v1.SpoolService.ReleaseSpool:output_type -> furrow.v1.ReleaseSpoolResponse
+	8,  // 12: furrow.v1.SpoolService.DiscardSpool:output_type -> furrow.v1.DiscardSpoolResponse
+	13, // 13: furrow.v1.SpoolService.FetchLocal:output_type -> furrow.v1.FetchLocalResponse
+	14, // 14: furrow.v1.SpoolService.AcknowledgeLocal:output_type -> furrow.v1.AcknowledgeLocalResponse
+	15, // 15: furrow.v1.SpoolService.DeleteLocalConsumer:output_type -> furrow.v1.DeleteLocalConsumerResponse
+	9,  // [9:16] is the sub-list for method output_type
+	2,  // [2:9] is the sub-list for method input_type
+	2,  // [2:2] is the sub-list for extension type_name
+	2,  // [2:2] is the sub-list for extension extendee
+	0,  // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_spool_api_proto_init() }
@@ -769,6 +786,7 @@ func file_furrow_v1_spool_api_proto_init() {
 		return
 	}
 	file_furrow_v1_message_api_proto_init()
+	file_furrow_v1_per_node_api_proto_init()
 	file_furrow_v1_spool_api_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

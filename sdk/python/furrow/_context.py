@@ -22,13 +22,17 @@ Value = TypeVar("Value")
 
 @dataclass(frozen=True)
 class Config:
-    """Identifies a task. settings is the config map of its stage."""
+    """Identifies a task. settings is the config map of its stage.
+
+    node names the node of a task of a stage with placement: per_node. It is "" for any other task, which can move.
+    """
 
     pipeline: str = ""
     stage: str = ""
     partition: int = 0
     parallelism: int = 1
     settings: Mapping[str, str] = field(default_factory=dict)
+    node: str = ""
 
 
 class Message(NamedTuple):
@@ -155,6 +159,11 @@ class Context:
         if self._effects.is_final:
             raise RuntimeError(f"the context of message {self._step.message.id} is used after its handler returned")
         return self._effects
+
+    @property
+    def node(self) -> str:
+        """config.node."""
+        return self.config.node
 
     def emit(self, key: str, payload: bytes | bytearray | memoryview | str, *, stage: str = "") -> None:
         """Send payload to stage, or to every stage that reads this one. A str is encoded as UTF-8."""

@@ -28,6 +28,7 @@ _LIMIT_VERSION = 4
 _VERSION = 4
 _VERSION_VARIABLE = "FURROW_TASK_PROTOCOL"
 _SOCKET_VARIABLE = "FURROW_TASK_FD"
+_NODE_VARIABLE = "FURROW_TASK_NODE"
 _HEADER = struct.Struct("<cI")
 _UINT32 = struct.Struct("<I")
 _TRAITS = struct.Struct("<I??")
@@ -83,7 +84,8 @@ class _Decoder:
         if (version := self.read_uint32()) != _START_VERSION:
             raise ValueError(f"the node uses subprocess protocol version {version}; expected {_START_VERSION}")
         identity = self.read_string(), self.read_string(), self.read_uint32(), self.read_uint32()
-        return Config(*identity, {self.read_string(): self.read_string() for _ in range(self.read_uint32())})
+        settings = {self.read_string(): self.read_string() for _ in range(self.read_uint32())}
+        return Config(*identity, settings, node=os.environ.get(_NODE_VARIABLE, ""))
 
     def read_step(self) -> Step:
         """Decode the message in one loop, because the calls of read_string are a visible cost of a small step."""

@@ -1,6 +1,5 @@
 """Publish messages and consume results. A Client, with its producers and consumers, belongs to one thread."""
 
-import base64
 import os
 import time
 import uuid
@@ -13,10 +12,21 @@ from typing import Any, NamedTuple
 
 from furrow._config_file import read_config_file
 from furrow._connection import Connection, FurrowError
+from furrow._local_consumer import LocalConsumer, LocalResult, decode_content
 from furrow._producer import Producer
 from furrow._spool import DEFAULT_SPOOL_ADDRESS, SpoolProducer
 
-__all__ = ["Client", "Consumer", "FurrowError", "Producer", "Result", "Secret", "SpoolProducer"]
+__all__ = [
+    "Client",
+    "Consumer",
+    "FurrowError",
+    "LocalConsumer",
+    "LocalResult",
+    "Producer",
+    "Result",
+    "Secret",
+    "SpoolProducer",
+]
 
 
 class Result(NamedTuple):
@@ -113,8 +123,7 @@ def _get_id_prefix(result_id: str) -> str:
 
 
 def _decode_result(fields: dict[str, Any]) -> Result:
-    key = fields.get("key") or base64.b64decode(fields.get("binaryKey", "")).decode("utf-8", "surrogateescape")
-    payload = base64.b64decode(fields.get("payload", ""))
+    key, payload = decode_content(fields)
     return Result(fields["id"], key, payload, fields["stage"], fields.get("partition", 0), int(fields["sequence"]))
 
 
@@ -189,6 +198,20 @@ class Client:
     def create_consumer(self, pipeline: str, name: str, *, stage: str = "", dead_letters: bool = False) -> Consumer:
         """Read the results, or the dead letters, of stage or of all stages that have any."""
         return Consumer(self._connection, pipeline, stage, name, dead_letters)
+
+    @contextmanager
+    def open_local_consumer(
+        self,
+        pipeline: str,
+        name: str,
+        *,
+        stage: str = "",
+        dead_letters: bool = False,
+        address: str = DEFAULT_SPOOL_ADDRESS,
+    ) -> Iterator[LocalConsumer]:
+        """Read the outputs of a per-node stage on the node at address, which needs no other node for that."""
+        with closing(self._connection.copy_for_node(address)) as connection:
+            yield LocalConsumer(connection, pipeline, stage, name, dead_letters)
 
     def set_secret(self, name: str, value: str) -> None:
         """Create a secret, or replace its value and so restart the tasks that use it."""

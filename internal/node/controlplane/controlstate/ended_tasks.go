@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate/controlstatepb"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
@@ -17,10 +18,17 @@ func (p *Pipeline) HasTaskEnded(id ident.TaskID) bool {
 	return id.StageIndex() < len(stages) && slices.Contains(stages[id.StageIndex()].GetEndedPartitions(), uint32(id.Partition()))
 }
 
-// GetTaskStage returns the stage of a task, without code and requirements if the task has ended.
+// IsCollector reports whether the task belongs to a per-node stage. The tasks that run the code of such a stage have no
+// record. They upload their outputs to this one, which passes them on.
+func (p *Pipeline) IsCollector(id ident.TaskID) bool {
+	stages := p.Spec.GetStages()
+	return id.StageIndex() < len(stages) && spec.IsPerNode(stages[id.StageIndex()]) && stages[id.StageIndex()].GetNode() == ""
+}
+
+// GetTaskStage returns the stage of a task, without code and requirements if the task has ended or is a collector.
 func (p *Pipeline) GetTaskStage(id ident.TaskID) *furrowv1.StageSpec {
 	stage := p.Spec.GetStages()[id.StageIndex()]
-	if p.HasTaskEnded(id) {
+	if p.HasTaskEnded(id) || p.IsCollector(id) {
 		return &furrowv1.StageSpec{Name: stage.GetName(), Parallelism: stage.GetParallelism()}
 	}
 	return stage

@@ -58,7 +58,8 @@ func (s *State) retireCode(previous, updated *Pipeline) {
 	updated.CodeRevisions, updated.RetiredCode = nil, slices.Clone(previous.RetiredCode)
 	for index, stage := range previous.Spec.GetStages() {
 		codeRevision := previous.GetCodeRevision(index)
-		if !spec.HasSameCode(stage, updated.Spec.GetStages()[index]) {
+		// Each per-node task keeps the code that it needs.
+		if !spec.HasSameCode(stage, updated.Spec.GetStages()[index]) && !spec.IsPerNode(stage) {
 			updated.RetiredCode = append(updated.RetiredCode, &controlstatepb.StageCode{
 				StageIndex: uint32(index), FirstRevision: codeRevision, LastRevision: previous.Revision, Stage: stage,
 			})

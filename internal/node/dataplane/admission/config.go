@@ -57,4 +57,6 @@ type Config struct {
 	Outbox    Outbox
 	// FreesInput reports whether the next step lets an upstream log or a spool delete its input.
 	FreesInput func() bool
+	// IsOutputFull, if not nil, reports whether a queue outside the log has no space for further outputs. Its end must advance the task.
+	IsOutputFull func() bool
 }

@@ -88,6 +88,7 @@ func (t *Throttle) getBatchLimit(nextInputBytes int64) Limit {
 	mayExceedQuota := t.Retention.IsLogEmpty() && (stepBytes <= space.UnreservedBytes || requiredBytes <= space.AvailableBytes || t.FreesInput())
 	isReserved := stepBytes <= log.CountReservedStepBytes()
 	switch {
+	case t.IsOutputFull != nil && t.IsOutputFull():
 	case t.Retention.HasReservation(): // The step would use the checkpoint's space.
 	case t.lastBatchIndex > log.CommitIndex() && log.IsLagging(): // Batches grow with the lag, and cost less per input.
 	case log.HasCapacity() && stepBytes <= smallBytes && requiredBytes <= space.FreeBytes:

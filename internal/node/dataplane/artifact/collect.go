@@ -82,7 +82,7 @@ func (s *Service) collectPartial(partial *localCopy) {
 func (s *Service) collectCopy(existing *localCopy) {
 	_, isReferenced := s.references[existing.hash]
 	switch {
-	case isReferenced && s.isUsed(existing.hash):
+	case s.isNeeded[existing.hash] || isReferenced && s.isUsed(existing.hash): // A per-node task may lag behind the references.
 		existing.setUnusedCount(0)
 	case existing.unusedCount < maxUnusedCount:
 		existing.setUnusedCount(existing.unusedCount + 1)

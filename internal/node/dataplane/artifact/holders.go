@@ -33,7 +33,7 @@ func listTaskHashes(state *controlstate.State, task *controlstate.Task, name str
 	if !found || task.ID.StageIndex() >= len(pipeline.Spec.GetStages()) {
 		return nil
 	}
-	stages := []*furrowv1.StageSpec{pipeline.Spec.GetStages()[task.ID.StageIndex()]}
+	stages := []*furrowv1.StageSpec{pipeline.GetTaskStage(task.ID)}
 	for _, code := range pipeline.RetiredCode {
 		if task.MayNeedCode(code) {
 			stages = append(stages, code.GetStage())
@@ -73,9 +73,10 @@ func listTaskNodes(state *controlstate.State, pipeline ident.PipelineID, isSelec
 // listUsers returns the nodes that need an artifact for the tasks of the pipeline in references.
 func (s *Service) listUsers(hash string) []*controlstate.Node {
 	state := s.control.State()
-	return listTaskNodes(state, s.references[hash].id, func(task *controlstate.Task, name string) bool {
+	users := listTaskNodes(state, s.references[hash].id, func(task *controlstate.Task, name string) bool {
 		return slices.Contains(listTaskHashes(state, task, name), hash)
 	})
+	return appendPerNodeUsers(users, state, s.references[hash].id, hash)
 }
 
 // getHolderKey returns the rendezvous key of an artifact's holders. That of a tree is the name of a pipeline that references

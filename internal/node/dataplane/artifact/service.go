@@ -19,6 +19,7 @@ import (
 	"furrow.example/furrow/internal/node/dataplane/artifact/artifactpb"
 	"furrow.example/furrow/internal/node/dataplane/chunkstore"
 	"furrow.example/furrow/internal/platform"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
 // reconcileDelay combines changes of the view, and keeps their processing off the failover path.
@@ -35,6 +36,8 @@ type Control interface {
 type Service struct {
 	env     platform.Env
 	control Control
+	// ListNodeStages returns the code that the per-node tasks of this node need.
+	ListNodeStages func() []*furrowv1.StageSpec
 
 	copies       map[string]*localCopy
 	downloads    map[string]*download
@@ -70,7 +73,7 @@ func New(env platform.Env, control Control) *Service {
 	s := &Service{
 		env: env, control: control, copies: map[string]*localCopy{}, downloads: map[string]*download{}, replications: map[string]*replication{},
 		suspendedDownloads: map[string]*download{}, partials: map[string]*localCopy{}, treeDownloads: map[string]*treeDownload{},
-		failures: map[string]failure{}, uploads: map[string]*upload{},
+		failures: map[string]failure{}, uploads: map[string]*upload{}, ListNodeStages: func() []*furrowv1.StageSpec { return nil },
 	}
 	s.chunks = chunkstore.New(env, chunkstore.Config{
 		ListPeers: s.listTreePeers, HasCapacity: func(byteCount int64) bool { return hasCapacity(env.Store, byteCount) }, OnDamage: s.repairTree,
@@ -189,6 +192,11 @@ func (s *Service) reconcileArtifacts() {
 	for _, task := range slices.Concat(state.TasksOwnedBy(s.env.Self.Name), state.TasksWithEitherStandby(s.env.Self.Name)) {
 		for _, hash := range listTaskHashes(state, task, s.env.Self.Name) {
 			s.isNeeded[hash] = true
+		}
+	}
+	for _, stage := range s.ListNodeStages() {
+		for _, entry := range s.selectOwnArtifacts(stage) {
+			s.isNeeded[entry.GetHash()] = true
 		}
 	}
 	for _, hash := range slices.Sorted(maps.Keys(s.references)) {

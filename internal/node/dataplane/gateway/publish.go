@@ -21,6 +21,8 @@ type Message struct {
 	// ClientHash and ClientSequence are those of steplogpb.Producer. Only a spool sets them.
 	ClientHash     uint32
 	ClientSequence uint64
+	// Destination is that of proxypb.Message. Only a spool sets it.
+	Destination string
 }
 
 // ProducerPosition is the last committed message of one producer in one partition.
@@ -115,7 +117,7 @@ func (g *Gateway) PublishBatch(id ident.TaskID, batch Batch, done func(ProducerP
 	}
 	publishes := splitMessages(batch.Producer, batch.FirstSequence, batch.PreviousHash, batch.Messages)
 	for index, publish := range publishes {
-		publish.RunId, publish.ClientHashes = batch.RunID, batch.clientHashes
+		publish.RunId, publish.ClientHashes, publish.Revision = batch.RunID, batch.clientHashes, g.findCollectorRevision(id)
 		if batch.StoresStart {
 			publish.RequestStart = &steplogpb.Producer{Sequence: batch.FirstSequence - 1, Hash: *batch.PreviousHash}
 		} else if batch.origin != 0 {
@@ -134,6 +136,14 @@ func (g *Gateway) PublishBatch(id ident.TaskID, batch Batch, done func(ProducerP
 	}
 	queue.advanceRequests()
 	return cancel
+}
+
+// findCollectorRevision returns the Revision of a proxypb.Publish to a task.
+func (g *Gateway) findCollectorRevision(id ident.TaskID) uint64 {
+	if pipeline, found := g.control.State().Pipeline(id.Pipeline()); found && pipeline.IsCollector(id) {
+		return pipeline.Revision
+	}
+	return 0
 }
 
 func (g *Gateway) checkPublish(id ident.TaskID, producer string, firstSequence uint64, messages []Message) error {
@@ -187,6 +197,7 @@ func splitMessages(producer string, firstSequence uint64, previousHash *uint64, 
 		}
 		current.Messages = append(current.Messages, &proxypb.Message{
 			Key: []byte(message.Key), Payload: message.Payload, ClientHash: message.ClientHash, ClientSequence: message.ClientSequence,
+			Destination: message.Destination,
 		})
 		currentBytes += size
 	}

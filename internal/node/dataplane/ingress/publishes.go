@@ -7,13 +7,18 @@ import (
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/model/producerhash"
+	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
 	"furrow.example/furrow/internal/node/dataplane/request"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 )
 
 func (p *ProducerTable) acceptPublish(c *request.Call, publish *proxypb.Publish) {
-	if p.HasUpstream() || publish.Producer == "" || publish.FirstSequence == 0 {
+	isCollector := spec.IsPerNode(p.Env.GetStage())
+	if isCollector && !p.checkUpload(c, publish) {
+		return
+	}
+	if p.HasUpstream() && !isCollector || publish.Producer == "" || publish.FirstSequence == 0 {
 		c.Fail(errcode.New(errcode.InvalidArgument, "publish to stage %q with producer %q and first sequence %d: "+
 			"expected a stage without inputs, a producer name and a sequence from 1", p.Env.GetStage().Name, publish.Producer, publish.FirstSequence))
 		return
@@ -55,7 +60,8 @@ func (p *ProducerTable) acceptPublish(c *request.Call, publish *proxypb.Publish)
 			last.FirstRunId = min(publish.RunId, startIndex)
 			last.StartIndex, last.Incarnation = startIndex, state.GetNextIncarnation(publish.Producer)
 		}
-		queued := &queuedMessage{published: &steplogpb.Published{Producer: last, Key: message.Key, Payload: message.Payload}, startIndex: startIndex}
+		published := &steplogpb.Published{Producer: last, Key: message.Key, Payload: message.Payload, Stage: message.Destination}
+		queued := &queuedMessage{published: published, startIndex: startIndex}
 		p.messages = append(p.messages, queued)
 		p.newest[publish.Producer] = queued
 	}
@@ -66,6 +72,19 @@ func (p *ProducerTable) acceptPublish(c *request.Call, publish *proxypb.Publish)
 	p.reportAcceptedPosition(c, publish.Producer)
 	p.acknowledgePrefixOnPoll(c, publish)
 	p.Env.ScheduleAdvance()
+}
+
+// checkUpload reports whether the collector of a per-node stage may accept publish. If not, it answers c.
+func (p *ProducerTable) checkUpload(c *request.Call, publish *proxypb.Publish) bool {
+	switch {
+	case !strings.HasPrefix(publish.Producer, ident.SpoolProducerPrefix):
+		c.Fail(spec.NewPerNodePublishError(p.Env.GetStage()))
+	case publish.Revision > p.Env.Pipeline.Revision:
+		c.Fail(errcode.New(errcode.Unavailable, "task %s has revision %d of its pipeline, expected %d", p.Env.ID, p.Env.Pipeline.Revision, publish.Revision))
+	default:
+		return true
+	}
+	return false
 }
 
 // reportAcceptedPosition answers c with the position of producer, once all of its accepted messages have committed.

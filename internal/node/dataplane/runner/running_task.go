@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"slices"
 	"time"
 
 	"furrow.example/furrow/errcode"
@@ -65,7 +66,7 @@ func newRunningTask(owned *ownedTask, history *steplog.History) *runningTask {
 		Router: t.router, Retention: t.retention, Throttle: t.throttle, OnDeadLetter: func() { t.cursors.ReleaseEdge(steplog.DeadLetterEdge) },
 	})
 	t.code = supervisor.NewRunning(t.supervisor, supervisor.RunningConfig{
-		Appender: t.appender, Log: t.log, Router: t.router, Stepper: steps, QueueOperation: queueOperation,
+		Appender: t.appender, Log: t.log, Router: t.router, Stepper: steps, ReleaseCode: t.releaseCode,
 		HasUnsentChunks: t.retention.HasUnsentChunks, CountKeyedBytes: t.keyed.CountLiveBytes, AwaitsImport: func() bool { return t.transfers.AwaitsImport() },
 	})
 	t.transfers = statetransfer.NewService(statetransfer.Config{
@@ -152,6 +153,17 @@ func (t *runningTask) followEnd() {
 	if !t.hasReportedEnd && !t.IsForwarding() && !t.Pipeline.HasTaskEnded(t.ID) {
 		t.hasReportedEnd = true
 		t.appender.AfterCommit(func() { t.node.operations.queueOperation(controlstate.EndTask{Task: t.ID}) })
+	}
+}
+
+// releaseCode waits for the commit of the checkpoint, and of a record that states the release: a claimant runs without an
+// assignment, so only the log can tell it that its code is released.
+func (t *runningTask) releaseCode(revision uint64) {
+	if record, found := t.Control.State().Task(t.ID); found && slices.ContainsFunc(t.Pipeline.RetiredCode, record.MayNeedCode) {
+		t.appender.Append(&steplogpb.Record{MinRevision: revision})
+		t.appender.AfterCommit(func() {
+			t.node.operations.queueOperation(controlstate.SetMinRevision{Task: t.ID, Epoch: t.Epoch, Revision: revision})
+		})
 	}
 }
 

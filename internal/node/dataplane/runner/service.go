@@ -79,6 +79,9 @@ func New(env platform.Env, control Control, detector standby.Detector, logs *rep
 	return s
 }
 
+// GetPageCache returns the node's only cache of keyed directories.
+func (s *Service) GetPageCache() *keyedstate.PageCache { return s.pages }
+
 // IsStandbyReady reports whether this node is the standby of a task, and has finished its preparations.
 func (s *Service) IsStandbyReady(id ident.TaskID) bool { return s.standbys.IsReady(id) }
 

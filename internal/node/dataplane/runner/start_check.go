@@ -3,8 +3,11 @@ package runner
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/dataplane/taskcode"
 	"furrow.example/furrow/internal/platform"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -30,6 +33,9 @@ func (s *Service) CheckStart(checkID uint64, pipeline *furrowv1.PipelineSpec) (i
 	check := s.startChecks[checkID]
 	if check == nil {
 		check = &startCheck{}
+		if pipeline = proto.CloneOf(pipeline); spec.IsPerNode(pipeline.Stages[0]) {
+			pipeline.Stages[0].Node = s.env.Self.Name
+		}
 		check.expiry = platform.NewAlarm(s.env.Clock, func() {
 			check.instance.Close()
 			delete(s.startChecks, checkID)

@@ -52,7 +52,7 @@ type Request struct {
 type Position struct {
 	// SpooledCount messages have been fsynced on this node. Hash is their running hash.
 	SpooledCount, Hash uint64
-	// AcknowledgedCount of them have been fsynced on three nodes.
+	// AcknowledgedCount of them have been fsynced on three nodes or, for a per-node stage, all outputs that derive from them.
 	AcknowledgedCount uint64
 }
 
@@ -118,6 +118,9 @@ func (s *Service) appendMessages(request Request) (_ Position, err error) {
 	isRepeating := request.MayRepeat
 	request.MayRepeat = isRepeating || mayBeRetry
 	batches, err := s.buildBatches(request, producer)
+	if err == nil && len(batches) > 0 {
+		err = s.checkFeed(request)
+	}
 	if err == nil {
 		err = s.checkSpace(batches)
 	}
@@ -130,7 +133,7 @@ func (s *Service) appendMessages(request Request) (_ Position, err error) {
 	if request.IsFinal && producer != nil {
 		s.ensureOpenSpool(request).finishProducer(producer)
 	}
-	return Position{producer.GetPosition().GetSequence(), producer.GetPosition().GetHash(), producer.GetAcknowledgedCount()}, nil
+	return Position{producer.GetPosition().GetSequence(), producer.GetPosition().GetHash(), producer.GetAcknowledgedCount() - producer.GetPendingCount()}, nil
 }
 
 func (s *Service) ensureOpenSpool(request Request) *spool {
@@ -141,6 +144,7 @@ func (s *Service) ensureOpenSpool(request Request) *spool {
 		})
 		open.writeState()
 		s.markAlarm.FireWithin(spoolMarkInterval)
+		s.updateOutputHolds()
 	}
 	return open
 }
@@ -164,23 +168,34 @@ func (s *Service) buildBatches(request Request, producer *spoolpb.Producer) (bat
 			current.sequence, request.Producer, stored.sequence, s.env.Self.Name)
 	}
 
-	var batch *spoolpb.Batch
-	var batchWeight int64
-	for _, message := range request.Messages[repeatedCount:] {
-		added := &proxypb.Message{Key: []byte(message.Key), Payload: message.Payload}
-		if batchWeight += measureWeight(added); batch == nil || batchWeight > maxBatchWeightBytes {
-			batch = &spoolpb.Batch{
-				Target: request.getTarget(), Incarnation: s.env.Self.Incarnation, UnixMilliseconds: s.env.Clock.WallTime().UnixMilli(),
-				Producer:  &spoolpb.Producer{Name: request.Producer, RequestStart: start.encode(), Position: &spoolpb.Position{}},
-				MayRepeat: request.MayRepeat, IsAppending: request.IsAppending,
-			}
-			batches, batchWeight = append(batches, batch), measureWeight(added)
+	added := make([]*proxypb.Message, len(request.Messages)-int(repeatedCount))
+	for index, message := range request.Messages[repeatedCount:] {
+		added[index] = &proxypb.Message{Key: []byte(message.Key), Payload: message.Payload}
+	}
+	batches = s.splitIntoBatches(request.getTarget(), added)
+	for _, batch := range batches {
+		for _, message := range batch.Messages {
+			current = current.addMessage(string(message.Key), message.Payload)
 		}
-		current = current.addMessage(message.Key, message.Payload)
-		batch.Messages = append(batch.Messages, added)
-		batch.Producer.Position.Sequence, batch.Producer.Position.Hash = current.sequence, current.hash
+		batch.Producer = &spoolpb.Producer{Name: request.Producer, RequestStart: start.encode(), Position: current.encode()}
+		batch.MayRepeat, batch.IsAppending = request.MayRepeat, request.IsAppending
 	}
 	return batches, nil
+}
+
+// splitIntoBatches returns batches without a producer.
+func (s *Service) splitIntoBatches(target *spoolpb.Target, messages []*proxypb.Message) (batches []*spoolpb.Batch) {
+	for len(messages) > 0 {
+		count, batchWeight := 1, measureWeight(messages[0])
+		for ; count < len(messages) && batchWeight+measureWeight(messages[count]) <= maxBatchWeightBytes; count++ {
+			batchWeight += measureWeight(messages[count])
+		}
+		batches = append(batches, &spoolpb.Batch{
+			Target: target, Incarnation: s.env.Self.Incarnation, UnixMilliseconds: s.env.Clock.WallTime().UnixMilli(), Messages: messages[:count:count],
+		})
+		messages = messages[count:]
+	}
+	return batches
 }
 
 func findRequestStart(request Request, producer *spoolpb.Producer) (position, error) {
@@ -257,10 +272,11 @@ func (s *spool) advanceProducer(latest *spoolpb.Producer) *spoolpb.Producer {
 	producer := s.producers[latest.Name]
 	if producer == nil {
 		producer = &spoolpb.Producer{Name: latest.Name}
-		s.producers[latest.Name] = producer
+		s.addProducer(producer)
 	}
 	if latest.Position.Sequence > producer.Position.GetSequence() {
 		producer.Position, producer.RequestStart, producer.IsFinished = latest.Position, latest.RequestStart, false
+		producer.LastOutput = latest.LastOutput
 	}
 	return producer
 }

@@ -40,7 +40,7 @@ func (l clientLabel) labelMessage(message gateway.Message, index int) gateway.Me
 func (s *session) describeClient(batch *spoolpb.Batch) (_ clientLabel, shortHashes []uint32) {
 	name, isLasting := batch.GetProducer().GetName(), batch.GetMayRepeat() || batch.GetIsAppending()
 	switch hasProtocol4 := s.spool.control.State().HasProtocol4(); {
-	case batch == nil:
+	case batch == nil || findSender(name) != "": // A task may emit other outputs after a rollback, so their numbers prove nothing.
 	case hasProtocol4 && (isLasting || !strings.HasPrefix(name, ident.UnnamedProducerPrefix)):
 		return clientLabel{hashClientName(name), batch.Producer.Position.Sequence + 1 - uint64(len(batch.Messages))}, nil
 	case isLasting:

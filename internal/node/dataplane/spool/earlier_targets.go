@@ -83,7 +83,7 @@ func (s *Service) continueEarlierProducer(request Request) (*spoolpb.Producer, e
 	}
 	open := s.ensureOpenSpool(request)
 	producer := open.advanceProducer(earlier)
-	producer.AcknowledgedCount = earlier.AcknowledgedCount
+	producer.AcknowledgedCount = earlier.AcknowledgedCount - earlier.PendingCount
 	open.writeProducer(producer)
 	return producer, nil
 }

@@ -18,7 +18,15 @@ import (
 // reportLostPositions reports a loss after which the positions of producers may be too low. A producer that repeats its
 // input could then add duplicates, so its messages from firstBatch are held until the operator has discarded the report.
 func (s *spool) reportLostPositions(kind string, firstBatch uint64, format string, arguments ...any) {
+	if s.isPerNodeOutput() {
+		s.reportLoss(kind, s.state.Target, format, arguments...)
+		return
+	}
 	s.reportLoss(kind, s.state.Target, format+"; until this report is discarded, the messages of named producers without --append are held", arguments...)
+	s.startRepetitionRange(firstBatch)
+}
+
+func (s *spool) startRepetitionRange(firstBatch uint64) {
 	s.state.RepetitionRanges = append(
 		slices.DeleteFunc(s.state.RepetitionRanges, func(r *spoolpb.BatchRange) bool { return r.End <= s.state.FirstBatch }),
 		&spoolpb.BatchRange{Start: firstBatch, End: math.MaxUint64})
@@ -79,7 +87,7 @@ func (s *spool) mayBeRepetition(number uint64, batch *spoolpb.Batch) bool {
 // endRepetitionRanges lets all later messages for target be uploaded, unless it still has a report.
 func (s *Service) endRepetitionRanges(target *spoolpb.Target) {
 	open := s.findOpenSpool(ident.PipelineID(target.GetPipelineId()), target.GetStage())
-	if open == nil {
+	if open == nil || open.isPerNodeOutput() {
 		return
 	}
 	for _, other := range s.spools {
@@ -88,8 +96,12 @@ func (s *Service) endRepetitionRanges(target *spoolpb.Target) {
 			return
 		}
 	}
-	for _, ended := range open.state.RepetitionRanges {
-		ended.End = min(ended.End, open.nextBatch)
+	open.closeRepetitionRanges()
+}
+
+func (s *spool) closeRepetitionRanges() {
+	for _, ended := range s.state.RepetitionRanges {
+		ended.End = min(ended.End, s.nextBatch)
 	}
-	open.writeState()
+	s.writeState()
 }

@@ -8,10 +8,13 @@
 // as after a rollback of the disk, the messages that a task may already have are moved to a held spool, which waits for
 // an operator's command. A held spool without messages is the report of a loss.
 //
+// A per-node task reads one spool instead of its uploader (feed.go), and is a producer of others (outputs.go).
+//
 // Callbacks run on the event loop, and never from within the call that registered them.
 package spool
 
 import (
+	"strings"
 	"time"
 
 	"furrow.example/furrow/errcode"
@@ -56,13 +59,22 @@ type Service struct {
 	isProposingRecord bool
 	// hasReportedReplacement keeps a discarded report from returning before the disk record has changed.
 	hasReportedReplacement bool
+
+	// feeds holds those of this node's per-node tasks, in the order of their creation.
+	feeds []*Feed
+	// progressAlarm tells them, and all else that waits for a spool, that one has changed.
+	progressAlarm *platform.Alarm
+	// holdCount counts the spools that this run has held.
+	holdCount uint64
 }
 
 // New loads the stored spools, which may hold limitBytes together, and resumes their upload.
 func New(env platform.Env, control Control, gateway *gateway.Gateway, limitBytes int64) *Service {
 	s := &Service{env: env, control: control, gateway: gateway, spools: map[uint64]*spool{}, usage: Usage{LimitBytes: limitBytes}}
 	s.usedTargets = map[uint64]*spoolpb.Target{}
+	s.progressAlarm = platform.NewAlarm(env.Clock, s.announceProgress)
 	s.checkDisk(s.loadSpools())
+	s.updateOutputHolds()
 	s.loadUsedTargets()
 	s.markAlarm = platform.NewAlarm(env.Clock, s.markIdleDisk)
 	s.scheduleMark()
@@ -118,6 +130,7 @@ func (s *Service) Discard(id string, done func(error)) {
 		if discarded.state.IsClosed {
 			discarded.remove()
 			s.endRepetitionRanges(discarded.state.Target)
+			s.updateOutputHolds()
 		} else {
 			sentCount, _ := discarded.searchBatch(discarded.uploader.firstDiscardableBatch)
 			discarded.truncateBatches(sentCount)
@@ -138,8 +151,11 @@ func (s *Service) changeSpool(id string, done func(error), change func(*spool) e
 	s.env.Store.Sync(func() { done(err) })
 }
 
-// listSourceTasks returns the tasks of a stage, indexed by partition, or nil unless that is a source stage.
+// listSourceTasks returns the tasks of a stage, indexed by partition, or nil unless a spool can have it as its target.
 func listSourceTasks(pipeline *controlstate.Pipeline, stage string) (tasks []ident.TaskID) {
+	if stageIndex, found := findPerNodeStage(pipeline, strings.TrimSuffix(stage, outputSuffix)); found {
+		return []ident.TaskID{ident.NewTaskID(pipeline.ID, stageIndex, 0)}
+	}
 	if stageIndex, found := spec.FindSource(pipeline.Spec, stage); found {
 		for partition := range int(pipeline.Spec.Stages[stageIndex].Parallelism) {
 			tasks = append(tasks, ident.NewTaskID(pipeline.ID, stageIndex, partition))

@@ -178,7 +178,8 @@ func (s *session) sendGroup() error {
 			if s.sent[partition].sequence <= s.stored[partition].sequence {
 				starts[partition] = s.sent[partition]
 			} else {
-				messages[partition] = append(messages[partition], client.labelMessage(gateway.Message{Key: key, Payload: message.Payload}, index))
+				uploaded := gateway.Message{Key: key, Payload: message.Payload, Destination: message.Destination}
+				messages[partition] = append(messages[partition], client.labelMessage(uploaded, index))
 			}
 		}
 		if batch.content != nil {
@@ -238,9 +239,7 @@ func (s *session) trimGroup(trimmed *group) {
 	for index, batch := range trimmed.batches {
 		spool.usage.AcknowledgedCount += batch.sentCount
 		if batch.content == nil {
-			spool.reportLoss("damage", spool.state.Target, "spooled messages were damaged on the disk of node %s, and the upload has skipped them",
-				spool.env.Self.Name)
-			spool.markLost(spool.batches[index].producer, spool.batches[index].firstSequence)
+			spool.reportDamage(spool.batches[index])
 			continue
 		}
 		if producer := spool.producers[batch.content.Producer.Name]; producer != nil && batch.number >= producer.CountedBatchEnd {

@@ -20,7 +20,7 @@ const (
 	minBatchBytes = 4 << 10
 )
 
-// spool is the queue of one source stage.
+// spool is the queue of one source stage, or the input or the outputs of a per-node task.
 type spool struct {
 	*Service
 	id    uint64
@@ -34,6 +34,16 @@ type spool struct {
 	// finishedProducers holds names, oldest first.
 	finishedProducers []string
 	uploader          *uploader
+
+	// senders names the per-node stages that are among producers.
+	senders []string
+	// retained holds the batches before state.FirstBatch that a local consumer has yet to acknowledge. They count only in bytes.
+	retained []batchInfo
+	// trimWaiters is sorted. reads holds the calls of local consumers that wait for a message.
+	trimWaiters []trimWaiter
+	reads       []*localRead
+	// isEndingHold means that the last of state.RepetitionRanges ends once the present input of the pipeline is processed.
+	isEndingHold bool
 }
 
 // batchInfo is what stays in memory of a stored batch.
@@ -82,14 +92,17 @@ func (s *Service) ensureHeldSpool(key string, target *spoolpb.Target, format str
 // reportLoss tells the operator, once per run of the node, kind and target, that messages may be missing.
 func (s *Service) reportLoss(kind string, target *spoolpb.Target, format string, arguments ...any) {
 	s.ensureHeldSpool(fmt.Sprint(kind, s.env.Self.Incarnation, target.GetPipelineId(), target.GetStage()), target, format, arguments...)
+	s.updateOutputHolds()
 }
 
 // hold closes the spool, and stops its upload until an operator's command.
 func (s *spool) hold(cause string) {
 	s.env.Logger.Error(OperatorLogMessage, "spool", formatID(s.id), "pipeline", s.state.Target.GetPipeline(), "cause", cause)
 	s.uploader.stop()
-	s.state.IsClosed, s.state.HoldCause = true, cause
+	s.state.IsClosed, s.state.HoldCause, s.state.Cursors = true, cause, nil
+	s.holdCount++
 	s.writeState()
+	s.releaseRetainedBatches()
 	s.env.Store.Sync(func() {})
 }
 
@@ -115,6 +128,13 @@ func (s *spool) addBatch(number uint64, batch *spoolpb.Batch) {
 func (s *spool) countBatches(sign int64, counted ...batchInfo) {
 	for _, batch := range counted {
 		s.messageCount += sign * int64(batch.messageCount)
+	}
+	s.countBytes(sign, counted...)
+}
+
+func (s *spool) countBytes(sign int64, counted ...batchInfo) {
+	s.scheduleProgress()
+	for _, batch := range counted {
 		s.bytes += sign * int64(batch.bytes)
 		s.usage.UsedBytes += sign * int64(batch.bytes)
 		if s.maxBatchBytes = max(s.maxBatchBytes, int64(batch.bytes)); s.usage.UsedBytes == 0 {
@@ -126,16 +146,21 @@ func (s *spool) countBatches(sign int64, counted ...batchInfo) {
 
 // searchBatch returns the index of the first batch whose number is at least number, and whether it is equal.
 func (s *spool) searchBatch(number uint64) (index int, found bool) {
-	return slices.BinarySearchFunc(s.batches, number, func(batch batchInfo, number uint64) int { return cmp.Compare(batch.number, number) })
+	return searchBatches(s.batches, number)
+}
+
+func searchBatches(batches []batchInfo, number uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(batches, number, func(batch batchInfo, number uint64) int { return cmp.Compare(batch.number, number) })
 }
 
 // trimBatches deletes the first count batches. The caller has advanced the partitions past them.
 func (s *spool) trimBatches(count int) {
 	s.state.FirstBatch = s.batches[count-1].number + 1
 	s.countBatches(-1, s.batches[:count]...)
+	s.retainBatches(s.batches[:count]...)
 	s.batches = s.batches[count:]
 	s.writeState()
-	s.deleteBatches(0, s.state.FirstBatch)
+	s.releaseRetainedBatches()
 }
 
 // truncateBatches deletes all but the first count batches.
@@ -153,7 +178,10 @@ func (s *spool) truncateBatches(count int) {
 func (s *spool) remove() {
 	s.uploader.stop()
 	s.countBatches(-1, s.batches...)
+	s.countBytes(-1, s.retained...)
+	s.batches, s.retained = nil, nil
 	delete(s.spools, s.id)
+	s.env.Clock.AfterFunc(0, s.notifyWaiters)
 	for _, kind := range []uint64{batchStream, producerStream, stateStream} {
 		s.env.Store.Delete(nameStream(s.id, kind), 0, math.MaxUint64)
 	}

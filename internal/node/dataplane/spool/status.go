@@ -11,11 +11,12 @@ import (
 
 // The values of furrowv1.Spool.State.
 const (
-	StateEmpty     = "empty"
-	StateUploading = "uploading"
-	StateWaiting   = "waiting"
-	StateHeld      = "held"
-	StateLoss      = "loss"
+	StateEmpty      = "empty"
+	StateUploading  = "uploading"
+	StateWaiting    = "waiting"
+	StateProcessing = "processing"
+	StateHeld       = "held"
+	StateLoss       = "loss"
 )
 
 // OperatorLogMessage is logged, with the attribute "cause", when a spool is held or a loss is reported.
@@ -61,11 +62,13 @@ func (s *spool) getStatus() *furrowv1.Spool {
 func (s *spool) describeState() (state, cause string) {
 	switch cause := s.state.HoldCause; {
 	case cause != "" && len(s.batches) == 0 && s.state.FormatVersion == formatVersion:
-		return StateLoss, cause
+		return StateLoss, cause + s.describeOutputHold()
 	case cause != "":
 		return StateHeld, cause
 	case len(s.batches) == 0:
-		return StateEmpty, ""
+		return StateEmpty, s.describeRetention()
+	case s.isPerNodeInput():
+		return s.describeProcessing()
 	case !s.control.IsConnected():
 		return StateWaiting, "the node has no contact with a quorum"
 	case s.uploader.lastError != nil:

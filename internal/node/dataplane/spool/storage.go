@@ -83,7 +83,7 @@ func (s *spool) writeBatch(number uint64, batch *spoolpb.Batch) {
 		for offset, chunk := range slices.Collect(slices.Chunk(first.Payload, chunkBytes)) {
 			s.env.Store.Put(stream, index+1+uint64(offset), chunk)
 		}
-		batch.Messages, batch.ExternalPayloadBytes = []*proxypb.Message{{Key: first.Key}}, uint32(len(first.Payload))
+		batch.Messages, batch.ExternalPayloadBytes = []*proxypb.Message{{Key: first.Key, Destination: first.Destination}}, uint32(len(first.Payload))
 	}
 	s.env.Store.Put(stream, index, platform.Encode(batch))
 	s.addBatch(number, batch)
@@ -148,7 +148,7 @@ func (s *spool) loadProducers() {
 	stream := nameStream(s.id, producerStream)
 	for _, index := range s.env.Store.ListIndexes(stream) {
 		if producer := readRecord[spoolpb.Producer](s.env.Store, stream, index); producer != nil {
-			s.producers[producer.Name] = producer
+			s.addProducer(producer)
 			if producer.IsFinished {
 				s.finishedProducers = append(s.finishedProducers, producer.Name)
 			}
@@ -160,10 +160,14 @@ func (s *spool) loadBatches() {
 	stream := nameStream(s.id, batchStream)
 	for _, index := range s.env.Store.ListIndexes(stream) {
 		number := index >> chunkBits
-		if index != number<<chunkBits || number < s.state.FirstBatch {
+		if index != number<<chunkBits || number < s.findFirstStoredBatch() {
 			continue
 		}
 		batch := readRecord[spoolpb.Batch](s.env.Store, stream, index)
+		if number < s.state.FirstBatch {
+			s.retainBatches(newBatchInfo(number, batch))
+			continue
+		}
 		if batch != nil && !s.state.IsClosed {
 			s.advanceProducer(batch.Producer)
 		}
@@ -172,7 +176,7 @@ func (s *spool) loadBatches() {
 			s.state.Target = batch.GetTarget()
 		}
 	}
-	s.deleteBatches(0, s.state.FirstBatch)
+	s.releaseRetainedBatches()
 	s.deleteBatches(s.nextBatch, s.nextBatch+1) // A crash may have left the chunks of a batch without its record.
 	// The numbers of discarded batches must not be used again where the state gives them a meaning.
 	for _, partition := range s.state.Partitions {
@@ -181,6 +185,7 @@ func (s *spool) loadBatches() {
 	for _, held := range s.state.RepetitionRanges {
 		s.nextBatch = max(s.nextBatch, held.Start)
 	}
+	s.nextBatch = max(s.nextBatch, s.findFirstUnusedBatch())
 	s.uploader.firstUnsentBatch, s.uploader.firstDiscardableBatch = s.nextBatch, *cmp.Or(s.state.FirstDiscardableBatch, &s.nextBatch)
 	s.uploader.syncBatches()
 }

@@ -50,6 +50,7 @@ func (u *uploader) syncBatches() {
 	end := u.spool.nextBatch
 	u.spool.commitBatches(func() {
 		u.durableBatchEnd = end
+		u.spool.scheduleProgress()
 		if !u.alarm.IsPending() {
 			u.alarm.Reset(0)
 		}
@@ -57,7 +58,10 @@ func (u *uploader) syncBatches() {
 }
 
 // retryNow follows a change of the control state or an operator's command.
-func (u *uploader) retryNow() { u.alarm.FireWithin(0) }
+func (u *uploader) retryNow() {
+	u.alarm.FireWithin(0)
+	u.spool.scheduleProgress()
+}
 
 func (u *uploader) stop() {
 	u.alarm.Stop()
@@ -109,6 +113,8 @@ func (u *uploader) advanceUpload() {
 	switch tasks := listSourceTasks(pipeline, s.state.Target.Stage); {
 	case len(tasks) == 0:
 		u.abandonTarget(fmt.Sprintf("pipeline %q no longer has the source stage %q", s.state.Target.Pipeline, s.state.Target.Stage))
+	case s.isPerNodeInput():
+		u.stop()
 	case u.session != nil && u.session.tasks[0] == tasks[0]:
 		u.session.advance()
 	case len(s.batches) > 0 || s.state.FirstTask != 0: // An idle spool compares too, which finds a rollback.

@@ -41,12 +41,14 @@ func NewPublishedMessage(taskName string, published *steplogpb.Published) task.M
 	producer := published.Producer
 	var hash [4]byte
 	binary.BigEndian.PutUint32(hash[:], uint32(producer.GetHash()>>32))
+	number := cmp.Or(producer.GetSpoolPosition(), producer.GetSequence()) // A per-node task that has lost its log counts from 1 again.
 	// fmt.Sprintf took an eighth of the CPU time of an owner of small messages.
-	suffix := hex.AppendEncode(append(strconv.AppendUint(make([]byte, 0, 64), producer.GetSequence(), 10), '/'), hash[:])
+	suffix := hex.AppendEncode(append(strconv.AppendUint(make([]byte, 0, 64), number, 10), '/'), hash[:])
 	if producer.GetIncarnation() != 0 {
 		suffix = strconv.AppendUint(append(suffix, '-'), producer.GetIncarnation(), 10)
 	}
-	return task.Message{ID: taskName + "/published/" + producer.GetName() + "/" + string(suffix), Key: string(published.Key), Payload: published.Payload}
+	id := taskName + "/published/" + producer.GetName() + "/" + string(suffix)
+	return task.Message{ID: id, Key: string(published.Key), Payload: published.Payload, Stage: published.Stage}
 }
 
 // NewTimerMessage returns the message with which a timer of the task expires.

@@ -148,7 +148,7 @@ func (o *codeOperator) assignTimerIDs(step *steplogpb.Step, messageID string) {
 func (s *Stepper) deriveTimerID(messageID, loggedName string) string {
 	stageName := spec.GetDefinedName(s.Env.GetStage())
 	_, name := steplog.DecodeTimerName(loggedName)
-	digest := sha256.Sum256(stablequote.Append(stablequote.Append(stablequote.Append(nil, stageName), messageID), loggedName))
+	digest := sha256.Sum256(stablequote.Append(stablequote.Append(stablequote.Append([]byte(s.TimerScope), stageName), messageID), loggedName))
 	return fmt.Sprintf("%x/timer/%.32s/%x", s.Env.ID.Pipeline(), name, digest[:12])
 }
 

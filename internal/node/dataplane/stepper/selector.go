@@ -217,7 +217,11 @@ func (s *inputSelector) takeMessage() *Step {
 func (s *inputSelector) takeTimer() *steplogpb.Timer {
 	if s.needsStart {
 		s.needsStart = false
-		return &steplogpb.Timer{Name: task.StartTimer}
+		start := &steplogpb.Timer{Name: task.StartTimer}
+		if s.TimerScope != "" {
+			start.MessageId = s.deriveTimerID("", start.Name)
+		}
+		return start
 	}
 	if !s.isInTimerRound {
 		s.roundStartTime, s.messageCredit = s.Env.Clock.Now(), 0

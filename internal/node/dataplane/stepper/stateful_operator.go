@@ -98,7 +98,7 @@ func (o *statefulOperator) encodeDeterminants(pending *Step, call *executor.Step
 		step.RecordedValues = append(step.RecordedValues, &steplogpb.RecordedValue{Value: record.Value, Error: []byte(record.Error)})
 	}
 	if published := step.GetPublished(); published != nil {
-		published.Key, published.Payload = []byte(call.Message.Key), call.Message.Payload
+		published.Key, published.Payload, published.Stage = []byte(call.Message.Key), call.Message.Payload, call.Message.Stage
 		for index, output := range step.Outputs {
 			if bytes.Equal(output.Payload, published.Payload) {
 				published.Payload, published.PayloadOutput = nil, uint32(index+1)

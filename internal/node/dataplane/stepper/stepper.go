@@ -68,6 +68,8 @@ type Config struct {
 	OnDeadLetter func()
 	// AfterAcknowledged runs callback once all that derives from the records so far is on three nodes. Only a per-node task has it.
 	AfterAcknowledged func(callback func())
+	// TimerScope is a part of the ids of new timers. It separates those of per-node tasks, which share a task id, and whose logs can be rolled back.
+	TimerScope string
 }
 
 // Stepper starts a Machine for each instance of one epoch, and holds what outlasts an instance.
@@ -103,8 +105,10 @@ func (s *Stepper) StartMachine(host Host, instance *taskcode.Instance, backlog r
 
 // newOperator is the only code that selects by the kind of a stage.
 func (s *Stepper) newOperator(host Host, instance *taskcode.Instance) Operator {
-	if instance.IsEmpty() {
+	if s.Env.IsForwarding() && instance.IsEmpty() {
 		return &forwardingOperator{Stepper: s, reportDataLoss: host.ReportDataLoss}
+	} else if instance.IsEmpty() {
+		return &collectorOperator{Stepper: s}
 	}
 	code := codeOperator{Stepper: s, instance: instance}
 	switch {

@@ -3,11 +3,9 @@ package supervisor
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"furrow.example/furrow/internal/base/backoff"
-	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/replay"
 	"furrow.example/furrow/internal/node/dataplane/rescale"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
@@ -38,8 +36,8 @@ type RunningConfig struct {
 	CountKeyedBytes func() int64
 	// AwaitsImport reports whether an import of the state is incomplete.
 	AwaitsImport func() bool
-	// QueueOperation proposes an operation, after the earlier ones.
-	QueueOperation func(controlstate.Operation)
+	// ReleaseCode follows the append of a checkpoint, after whose commit the task needs no code from before revision.
+	ReleaseCode func(revision uint64)
 }
 
 // Running is the Supervisor of a task whose log has been read. It implements stepper.Host.
@@ -127,21 +125,11 @@ func (r *Running) logStability() {
 	}
 }
 
-// releaseCode requires that the task runs its current code, and that a checkpoint in its log covers all steps of
-// retired code. The release waits for the commit of that checkpoint, and of a record that states it: a claimant
-// runs without an assignment, so only the log can tell it that its code is released.
+// releaseCode requires that the task runs its current code, and that a checkpoint in its log covers all steps of retired code.
 func (r *Running) releaseCode() {
-	env := r.Env
-	revision := env.Pipeline.GetCodeRevision(env.ID.StageIndex())
-	if revision <= r.minRevision {
-		return
-	}
-	r.minRevision = revision
-	if record, found := env.Control.State().Task(env.ID); found && slices.ContainsFunc(env.Pipeline.RetiredCode, record.MayNeedCode) {
-		r.Appender.Append(&steplogpb.Record{MinRevision: revision})
-		r.Appender.AfterCommit(func() {
-			r.QueueOperation(controlstate.SetMinRevision{Task: env.ID, Epoch: env.Epoch, Revision: revision})
-		})
+	if revision := r.Env.Pipeline.GetCodeRevision(r.Env.ID.StageIndex()); revision > r.minRevision {
+		r.minRevision = revision
+		r.ReleaseCode(revision)
 	}
 }
 

@@ -22,6 +22,8 @@ const (
 	Failed          State = "failed"
 	ReplayDiverged  State = "replay_diverged"
 	Unplaced        State = "unplaced"
+	// Ended is the state of a per-node task whose node accepts no further input for it.
+	Ended State = "ended"
 )
 
 // IsAwaitingRecovery reports whether a task in s may resume by itself. Restarted replicas are unavailable for some seconds.
@@ -62,6 +64,26 @@ type CodeRevisions struct {
 	KeyedRevision uint64
 	// StatefulRevision is the last one at which it ran stateful code, or 0.
 	StatefulRevision uint64
+}
+
+// The values of furrowv1.TaskStatus.Kind.
+const (
+	KindStateless = "stateless"
+	KindKeyed     = "keyed"
+	KindStateful  = "stateful"
+)
+
+// FindKind returns the kind of the code that the task has run at revision, or "".
+func (c CodeRevisions) FindKind(revision uint64) string {
+	switch revision {
+	case c.KeyedRevision:
+		return KindKeyed
+	case c.StatefulRevision:
+		return KindStateful
+	case c.StatelessRevision:
+		return KindStateless
+	}
+	return ""
 }
 
 // Status describes a task that this node owns.

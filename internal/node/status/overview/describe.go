@@ -18,13 +18,6 @@ const (
 	stateUnknown     = "unknown"
 )
 
-// The values of furrowv1.TaskStatus.Kind.
-const (
-	KindStateless = "stateless"
-	KindKeyed     = "keyed"
-	KindStateful  = "stateful"
-)
-
 // TaskRow joins the record of a task with the report of its owner. It reads only immutable records.
 type TaskRow struct {
 	*furrowv1.TaskStatus
@@ -50,6 +43,8 @@ func DescribeTask(state *controlstate.State, scheduler Scheduler, task *controls
 		Node:      task.Owner.Name,
 		Epoch:     task.Epoch,
 		Standby:   task.Standby,
+
+		IsCollector: pipeline.IsCollector(task.ID),
 	}}
 	switch {
 	case state.IsLive(task.Owner):
@@ -79,14 +74,8 @@ func (r *TaskRow) ApplyStatus(status *querypb.TaskStatus) {
 	r.Epoch, r.State, r.Reason = status.GetEpoch(), status.GetState(), status.GetReason()
 	r.Cause = taskstatus.DecodeCause(status.GetCause(), status.GetReason())
 	r.Replicas, r.IsUnderReplicated, r.Consumers = status.GetReplicas(), status.GetIsUnderReplicated(), status.GetConsumers()
-	switch r.Record.Revision {
-	case status.GetKeyedRevision():
-		r.Kind = KindKeyed
-	case status.GetStatefulRevision():
-		r.Kind = KindStateful
-	case status.GetStatelessRevision():
-		r.Kind = KindStateless
-	}
+	revisions := taskstatus.CodeRevisions{StatelessRevision: status.GetStatelessRevision(), KeyedRevision: status.GetKeyedRevision(), StatefulRevision: status.GetStatefulRevision()}
+	r.Kind = revisions.FindKind(r.Record.Revision)
 	r.HasConsumers = status.GetHasCounts() && status.GetHealth() != nil
 	if status.GetHasCounts() {
 		r.InputCount, r.OutputCount = new(status.GetInputCount()), new(status.GetOutputCount())

@@ -68,6 +68,7 @@ func (s *Service) DescribeCluster(request *furrowv1.GetOverviewRequest, done fun
 		for _, task := range s.state.TasksOfPipeline(pipeline.ID) {
 			preferredNodes = append(preferredNodes, task.Owner.Name)
 		}
+		preferredNodes = append(preferredNodes, ListPerNodeHosts(s.state.Nodes(), pipeline)...)
 	}
 	s.sampler.refreshSamples(preferredNodes, func() { done(s.buildOverview(request)) })
 }
@@ -89,6 +90,7 @@ func (s *Service) buildOverview(request *furrowv1.GetOverviewRequest) *furrowv1.
 	for _, pipeline := range s.state.Pipelines() {
 		tasks := s.inspectTasks(pipeline)
 		summary := &furrowv1.PipelineSummary{Name: pipeline.Spec.GetName(), Activity: sumPipeline(pipeline, tasks), Health: summarizeHealth(tasks)}
+		summary.Health = AddNodeTaskHealth(summary.Health, s.summarizeNodeTasks(pipeline)...)
 		overview.HealthCounts[summary.GetHealth().GetState()]++
 		addActivity(overview.GetActivity(), summary.GetActivity())
 		if strings.Contains(strings.ToLower(summary.GetName()), filter) {
@@ -101,7 +103,7 @@ func (s *Service) buildOverview(request *furrowv1.GetOverviewRequest) *furrowv1.
 	overview.MatchingPipelineCount, overview.Pipelines = uint32(len(matches)), matches[:min(len(matches), maxListedPipelines)]
 	for _, summary := range overview.GetPipelines() {
 		pipeline, _ := s.state.PipelineByName(summary.GetName())
-		summary.Health = s.explainHealth(s.inspectTasks(pipeline))
+		summary.Health = AddNodeTaskHealth(s.explainHealth(s.inspectTasks(pipeline)), s.summarizeNodeTasks(pipeline)...)
 	}
 
 	name := request.GetPipeline()

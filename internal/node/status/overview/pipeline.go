@@ -36,6 +36,8 @@ func (s *Service) describePipeline(pipeline *controlstate.Pipeline) *furrowv1.Pi
 	detail := &furrowv1.PipelineDetail{
 		Name: pipeline.Spec.GetName(), Revision: pipeline.Revision, IsPaused: pipeline.IsPaused, Health: s.explainHealth(tasks),
 	}
+	perNode := s.summarizeNodeTasks(pipeline)
+	detail.Health = AddNodeTaskHealth(detail.Health, perNode...)
 	tasksByStage := make([][]inspectedTask, len(pipeline.Spec.GetStages()))
 	for _, task := range tasks {
 		tasksByStage[task.ID.StageIndex()] = append(tasksByStage[task.ID.StageIndex()], task)
@@ -50,6 +52,9 @@ func (s *Service) describePipeline(pipeline *controlstate.Pipeline) *furrowv1.Pi
 		}
 		for _, task := range tasksByStage[index] {
 			addTask(summary.GetActivity(), task, true, true)
+		}
+		if index := slices.IndexFunc(perNode, func(other *furrowv1.PerNodeStatus) bool { return other.GetStage() == stage.GetName() }); index >= 0 {
+			summary.PerNode, summary.Health = perNode[index], AddNodeTaskHealth(summary.Health, perNode[index])
 		}
 		detail.Stages = append(detail.Stages, summary)
 	}

@@ -47,6 +47,8 @@ type Service struct {
 	SuspendPublishing func(suspensionID uint64, pipeline ident.PipelineID)
 	// ListSpools, if not nil, returns the spools of this node.
 	ListSpools func() []*furrowv1.Spool
+	// ListNodeTasks, if not nil, is nodetask.Service.ListStatuses.
+	ListNodeTasks func(ident.PipelineID) []*furrowv1.NodeTaskStatus
 	// HasNeededArtifact, if not nil, reports artifact.Service.HasNeededCopy or secret.Service.HasNeededKey.
 	HasNeededArtifact func() bool
 	// IsDownloading, if not nil, is artifact.Service.IsDownloading.

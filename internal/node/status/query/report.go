@@ -36,6 +36,7 @@ func (s *Service) sendReport(to string, requestID uint64, request *querypb.Reque
 			report.HealthyLagsMs = append(report.HealthyLagsMs, status.Health.GetLagMs())
 		}
 	}
+	report.NodeTasks = s.selectNodeTasks(request)
 	if request.LogTask != nil && s.ReadLogs != nil {
 		report.Logs = s.ReadLogs(ident.TaskID(request.GetLogTask()), request.GetLogCursor())
 		report.Logs.Node = s.env.Self.Name
@@ -69,6 +70,19 @@ func (s *Service) sendReport(to string, requestID uint64, request *querypb.Reque
 		class = platform.ClassData
 	}
 	s.env.Network.Send(to, platform.ServiceQuery, class, envelope)
+}
+
+func (s *Service) selectNodeTasks(request *querypb.Request) (selected []*furrowv1.NodeTaskStatus) {
+	if s.ListNodeTasks == nil || !request.GetAllTasks() && !request.GetUnhealthyTasks() && request.GetPipeline() == 0 {
+		return nil
+	}
+	for _, status := range s.ListNodeTasks(ident.PipelineID(request.GetPipeline())) {
+		status.Reason = limitReason(status.GetReason())
+		if status.Health = health.AssessNodeTask(status); !request.GetUnhealthyTasks() || health.NeedsAttention(status.GetHealth()) {
+			selected = append(selected, status)
+		}
+	}
+	return selected
 }
 
 // IsWaiting reports whether a task in state makes no progress although the user expects it to.

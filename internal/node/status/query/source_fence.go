@@ -28,7 +28,7 @@ func (s *Service) FenceSources(state *controlstate.State, pipeline *controlstate
 	request := &querypb.Request{}
 	var names []string
 	for _, task := range state.TasksOfPipeline(pipeline.ID) {
-		if len(pipeline.Spec.GetStages()[task.ID.StageIndex()].GetInputs()) == 0 {
+		if len(pipeline.Spec.GetStages()[task.ID.StageIndex()].GetInputs()) == 0 || pipeline.IsCollector(task.ID) {
 			fence.tasks, request.ManifestTasks = append(fence.tasks, task), append(request.ManifestTasks, uint64(task.ID))
 			names = append(append(names, task.Owner.Name), listNames(task.Witnesses.Members)...)
 		}

@@ -31,7 +31,7 @@ export function formatDuration(milliseconds = 0) {
 
 /** Returns the CSS class for a task state. */
 export function classifyState(state) {
-  const classes = { running: "good", paused: "idle", unknown: "idle", recovering: "warning", waiting: "warning", blocked: "warning" };
+  const classes = { running: "good", paused: "idle", unknown: "idle", ended: "idle", recovering: "warning", waiting: "warning", blocked: "warning" };
   return classes[state] ?? "error";
 }
 

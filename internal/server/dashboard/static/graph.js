@@ -9,6 +9,7 @@ const COLUMN_GAP = 70;
 const ROW_GAP = 14;
 const PADDING = 14;
 const MAX_NAME_LENGTH = 16;
+const MAX_PER_NODE_NAME_LENGTH = 12;
 
 /** Returns the column of each stage by name: the length of the longest path to it. */
 function assignColumns(stages) {
@@ -72,8 +73,9 @@ function renderEdge(source, target, columns, centers) {
     createSVGElement("path", { d: `M${getLeft(last)} ${y}l-9 -5v10z` }));
 }
 
-function renderStage({ name, parallelism, connector, activity, health }, left, top) {
+function renderStage({ name, parallelism, connector, activity, health, perNode }, left, top) {
   const right = { x: BOX_WIDTH - PADDING, "text-anchor": "end" };
+  const maxNameLength = perNode ? MAX_PER_NODE_NAME_LENGTH : MAX_NAME_LENGTH;
   const progress = health.state === "healthy"
     ? formatInputRate(activity)
     : createSVGElement("tspan", { class: "state" }, health.state);
@@ -81,8 +83,8 @@ function renderStage({ name, parallelism, connector, activity, health }, left, t
   return createSVGElement("g", { class: `stage ${classifyHealth(health)}`, "data-stage": name, transform: `translate(${left} ${top})` },
     createSVGElement("title", {}, `${name}: ${formatInputRate(activity)} in, ${formatOutputRate(activity)} out`),
     createSVGElement("rect", { width: BOX_WIDTH, height: BOX_HEIGHT, rx: 9 }),
-    createSVGElement("text", { class: "name", x: PADDING, y: 24 }, name.length > MAX_NAME_LENGTH ? `${name.slice(0, MAX_NAME_LENGTH - 1)}…` : name),
-    createSVGElement("text", { class: "note", ...right, y: 24 }, parallelism > 1 && `×${parallelism}`),
+    createSVGElement("text", { class: "name", x: PADDING, y: 24 }, name.length > maxNameLength ? `${name.slice(0, maxNameLength - 1)}…` : name),
+    createSVGElement("text", { class: "note", ...right, y: 24 }, perNode ? "per node" : parallelism > 1 && `×${parallelism}`),
     createSVGElement("text", { class: "rate", x: PADDING, y: 51 }, progress, note && createSVGElement("tspan", { class: "note" }, note)),
     createSVGElement("text", { class: "note", x: PADDING, y: 73 }, joinNotes(formatBacklog(activity), formatLag(health))));
 }

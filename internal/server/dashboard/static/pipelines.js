@@ -5,6 +5,7 @@ import {
   classifyHealth, classifyState, formatBytes, formatCount, formatIfKnown, formatInputRate, formatLag, formatQuantity, hasProblem, joinNotes,
 } from "./format.js";
 import { renderGraph } from "./graph.js";
+import { renderPerNodeStage } from "./per_node.js";
 
 const TASK_COLUMNS = ["State", "Owner", "Standby", "Replicas", "Epoch", "Inputs", "Backlog", "Retained"];
 // A command in backticks. Its quoted arguments may contain backticks too.
@@ -46,6 +47,7 @@ export function renderPipelineDetail(detail, requestedName, pipelineCount) {
     createElement("div", { class: "tasks" }, createElement("table", {},
       createElement("thead", {}, createElement("tr", {}, ["Task", ...TASK_COLUMNS].map((name) => createElement("th", {}, name)))),
       detail.tasks.map(renderTask))),
+    detail.stages.filter((stage) => stage.perNode).map(({ perNode }) => renderPerNodeStage(perNode)),
   ];
 }
 
@@ -82,7 +84,7 @@ function renderTask(task) {
   ];
   return createElement("tbody", { class: severity },
     createElement("tr", {},
-      createElement("td", { class: "name", title: `id in logs: ${task.id}` }, `${task.stage}/${task.partition ?? 0}`),
+      createElement("td", { class: "name", title: `id in logs: ${task.id}` }, `${task.stage}/${task.isCollector ? "collector" : task.partition ?? 0}`),
       cells.map((cell, index) => createElement("td", { "data-label": index > 0 && TASK_COLUMNS[index] }, cell))),
     reason && createElement("tr", {}, createElement("td", { class: "reason", colspan: 1 + cells.length }, reason)));
 }

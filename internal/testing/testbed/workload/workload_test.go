@@ -41,6 +41,7 @@ func startTestTask(t *testing.T, plan *Plan) *testRuntime {
 func (r *testRuntime) Emit(_ string, payload []byte) {
 	r.outputs = append(r.outputs, bytes.Clone(payload))
 }
+func (*testRuntime) Node() string   { return "" }
 func (*testRuntime) Epoch() uint64  { return 1 }
 func (*testRuntime) IsReplay() bool { return false }
 

@@ -43,6 +43,14 @@ const (
 	// SpoolServiceDiscardSpoolProcedure is the fully-qualified name of the SpoolService's DiscardSpool
 	// RPC.
 	SpoolServiceDiscardSpoolProcedure = "/furrow.v1.SpoolService/DiscardSpool"
+	// SpoolServiceFetchLocalProcedure is the fully-qualified name of the SpoolService's FetchLocal RPC.
+	SpoolServiceFetchLocalProcedure = "/furrow.v1.SpoolService/FetchLocal"
+	// SpoolServiceAcknowledgeLocalProcedure is the fully-qualified name of the SpoolService's
+	// AcknowledgeLocal RPC.
+	SpoolServiceAcknowledgeLocalProcedure = "/furrow.v1.SpoolService/AcknowledgeLocal"
+	// SpoolServiceDeleteLocalConsumerProcedure is the fully-qualified name of the SpoolService's
+	// DeleteLocalConsumer RPC.
+	SpoolServiceDeleteLocalConsumerProcedure = "/furrow.v1.SpoolService/DeleteLocalConsumer"
 )
 
 // SpoolServiceClient is a client for the furrow.v1.SpoolService service.
@@ -56,6 +64,12 @@ type SpoolServiceClient interface {
 	ReleaseSpool(context.Context, *connect.Request[v1.ReleaseSpoolRequest]) (*connect.Response[v1.ReleaseSpoolResponse], error)
 	// DiscardSpool deletes the messages of a spool of this node, or a report.
 	DiscardSpool(context.Context, *connect.Request[v1.DiscardSpoolRequest]) (*connect.Response[v1.DiscardSpoolResponse], error)
+	// FetchLocal returns outputs of this node's task of a per-node stage, whether or not they are uploaded.
+	FetchLocal(context.Context, *connect.Request[v1.FetchLocalRequest]) (*connect.Response[v1.FetchLocalResponse], error)
+	// AcknowledgeLocal moves the cursor of a local consumer, which retains the outputs after it on this node.
+	AcknowledgeLocal(context.Context, *connect.Request[v1.AcknowledgeLocalRequest]) (*connect.Response[v1.AcknowledgeLocalResponse], error)
+	// DeleteLocalConsumer removes that cursor.
+	DeleteLocalConsumer(context.Context, *connect.Request[v1.DeleteLocalConsumerRequest]) (*connect.Response[v1.DeleteLocalConsumerResponse], error)
 }
 
 // NewSpoolServiceClient constructs a client for the furrow.v1.SpoolService service. By default, it
@@ -93,15 +107,36 @@ func NewSpoolServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(spoolServiceMethods.ByName("DiscardSpool")),
 			connect.WithClientOptions(opts...),
 		),
+		fetchLocal: connect.NewClient[v1.FetchLocalRequest, v1.FetchLocalResponse](
+			httpClient,
+			baseURL+SpoolServiceFetchLocalProcedure,
+			connect.WithSchema(spoolServiceMethods.ByName("FetchLocal")),
+			connect.WithClientOptions(opts...),
+		),
+		acknowledgeLocal: connect.NewClient[v1.AcknowledgeLocalRequest, v1.AcknowledgeLocalResponse](
+			httpClient,
+			baseURL+SpoolServiceAcknowledgeLocalProcedure,
+			connect.WithSchema(spoolServiceMethods.ByName("AcknowledgeLocal")),
+			connect.WithClientOptions(opts...),
+		),
+		deleteLocalConsumer: connect.NewClient[v1.DeleteLocalConsumerRequest, v1.DeleteLocalConsumerResponse](
+			httpClient,
+			baseURL+SpoolServiceDeleteLocalConsumerProcedure,
+			connect.WithSchema(spoolServiceMethods.ByName("DeleteLocalConsumer")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // spoolServiceClient implements SpoolServiceClient.
 type spoolServiceClient struct {
-	spool        *connect.Client[v1.SpoolRequest, v1.SpoolResponse]
-	listSpools   *connect.Client[v1.ListSpoolsRequest, v1.ListSpoolsResponse]
-	releaseSpool *connect.Client[v1.ReleaseSpoolRequest, v1.ReleaseSpoolResponse]
-	discardSpool *connect.Client[v1.DiscardSpoolRequest, v1.DiscardSpoolResponse]
+	spool               *connect.Client[v1.SpoolRequest, v1.SpoolResponse]
+	listSpools          *connect.Client[v1.ListSpoolsRequest, v1.ListSpoolsResponse]
+	releaseSpool        *connect.Client[v1.ReleaseSpoolRequest, v1.ReleaseSpoolResponse]
+	discardSpool        *connect.Client[v1.DiscardSpoolRequest, v1.DiscardSpoolResponse]
+	fetchLocal          *connect.Client[v1.FetchLocalRequest, v1.FetchLocalResponse]
+	acknowledgeLocal    *connect.Client[v1.AcknowledgeLocalRequest, v1.AcknowledgeLocalResponse]
+	deleteLocalConsumer *connect.Client[v1.DeleteLocalConsumerRequest, v1.DeleteLocalConsumerResponse]
 }
 
 // Spool calls furrow.v1.SpoolService.Spool.
@@ -124,6 +159,21 @@ func (c *spoolServiceClient) DiscardSpool(ctx context.Context, req *connect.Requ
 	return c.discardSpool.CallUnary(ctx, req)
 }
 
+// FetchLocal calls furrow.v1.SpoolService.FetchLocal.
+func (c *spoolServiceClient) FetchLocal(ctx context.Context, req *connect.Request[v1.FetchLocalRequest]) (*connect.Response[v1.FetchLocalResponse], error) {
+	return c.fetchLocal.CallUnary(ctx, req)
+}
+
+// AcknowledgeLocal calls furrow.v1.SpoolService.AcknowledgeLocal.
+func (c *spoolServiceClient) AcknowledgeLocal(ctx context.Context, req *connect.Request[v1.AcknowledgeLocalRequest]) (*connect.Response[v1.AcknowledgeLocalResponse], error) {
+	return c.acknowledgeLocal.CallUnary(ctx, req)
+}
+
+// DeleteLocalConsumer calls furrow.v1.SpoolService.DeleteLocalConsumer.
+func (c *spoolServiceClient) DeleteLocalConsumer(ctx context.Context, req *connect.Request[v1.DeleteLocalConsumerRequest]) (*connect.Response[v1.DeleteLocalConsumerResponse], error) {
+	return c.deleteLocalConsumer.CallUnary(ctx, req)
+}
+
 // SpoolServiceHandler is an implementation of the furrow.v1.SpoolService service.
 type SpoolServiceHandler interface {
 	// Spool returns when all of its messages are fsynced on this one node. They are not acknowledged yet. Repeat a request
@@ -135,6 +185,12 @@ type SpoolServiceHandler interface {
 	ReleaseSpool(context.Context, *connect.Request[v1.ReleaseSpoolRequest]) (*connect.Response[v1.ReleaseSpoolResponse], error)
 	// DiscardSpool deletes the messages of a spool of this node, or a report.
 	DiscardSpool(context.Context, *connect.Request[v1.DiscardSpoolRequest]) (*connect.Response[v1.DiscardSpoolResponse], error)
+	// FetchLocal returns outputs of this node's task of a per-node stage, whether or not they are uploaded.
+	FetchLocal(context.Context, *connect.Request[v1.FetchLocalRequest]) (*connect.Response[v1.FetchLocalResponse], error)
+	// AcknowledgeLocal moves the cursor of a local consumer, which retains the outputs after it on this node.
+	AcknowledgeLocal(context.Context, *connect.Request[v1.AcknowledgeLocalRequest]) (*connect.Response[v1.AcknowledgeLocalResponse], error)
+	// DeleteLocalConsumer removes that cursor.
+	DeleteLocalConsumer(context.Context, *connect.Request[v1.DeleteLocalConsumerRequest]) (*connect.Response[v1.DeleteLocalConsumerResponse], error)
 }
 
 // NewSpoolServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -168,6 +224,24 @@ func NewSpoolServiceHandler(svc SpoolServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(spoolServiceMethods.ByName("DiscardSpool")),
 		connect.WithHandlerOptions(opts...),
 	)
+	spoolServiceFetchLocalHandler := connect.NewUnaryHandler(
+		SpoolServiceFetchLocalProcedure,
+		svc.FetchLocal,
+		connect.WithSchema(spoolServiceMethods.ByName("FetchLocal")),
+		connect.WithHandlerOptions(opts...),
+	)
+	spoolServiceAcknowledgeLocalHandler := connect.NewUnaryHandler(
+		SpoolServiceAcknowledgeLocalProcedure,
+		svc.AcknowledgeLocal,
+		connect.WithSchema(spoolServiceMethods.ByName("AcknowledgeLocal")),
+		connect.WithHandlerOptions(opts...),
+	)
+	spoolServiceDeleteLocalConsumerHandler := connect.NewUnaryHandler(
+		SpoolServiceDeleteLocalConsumerProcedure,
+		svc.DeleteLocalConsumer,
+		connect.WithSchema(spoolServiceMethods.ByName("DeleteLocalConsumer")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/furrow.v1.SpoolService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case SpoolServiceSpoolProcedure:
@@ -178,6 +252,12 @@ func NewSpoolServiceHandler(svc SpoolServiceHandler, opts ...connect.HandlerOpti
 			spoolServiceReleaseSpoolHandler.ServeHTTP(w, r)
 		case SpoolServiceDiscardSpoolProcedure:
 			spoolServiceDiscardSpoolHandler.ServeHTTP(w, r)
+		case SpoolServiceFetchLocalProcedure:
+			spoolServiceFetchLocalHandler.ServeHTTP(w, r)
+		case SpoolServiceAcknowledgeLocalProcedure:
+			spoolServiceAcknowledgeLocalHandler.ServeHTTP(w, r)
+		case SpoolServiceDeleteLocalConsumerProcedure:
+			spoolServiceDeleteLocalConsumerHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -201,4 +281,16 @@ func (UnimplementedSpoolServiceHandler) ReleaseSpool(context.Context, *connect.R
 
 func (UnimplementedSpoolServiceHandler) DiscardSpool(context.Context, *connect.Request[v1.DiscardSpoolRequest]) (*connect.Response[v1.DiscardSpoolResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("furrow.v1.SpoolService.DiscardSpool is not implemented"))
+}
+
+func (UnimplementedSpoolServiceHandler) FetchLocal(context.Context, *connect.Request[v1.FetchLocalRequest]) (*connect.Response[v1.FetchLocalResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("furrow.v1.SpoolService.FetchLocal is not implemented"))
+}
+
+func (UnimplementedSpoolServiceHandler) AcknowledgeLocal(context.Context, *connect.Request[v1.AcknowledgeLocalRequest]) (*connect.Response[v1.AcknowledgeLocalResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("furrow.v1.SpoolService.AcknowledgeLocal is not implemented"))
+}
+
+func (UnimplementedSpoolServiceHandler) DeleteLocalConsumer(context.Context, *connect.Request[v1.DeleteLocalConsumerRequest]) (*connect.Response[v1.DeleteLocalConsumerResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("furrow.v1.SpoolService.DeleteLocalConsumer is not implemented"))
 }

@@ -82,7 +82,7 @@ func (c *change) defineStage(stage *furrowv1.StageSpec) {
 	for index, earlier := range c.spec.Stages {
 		// The tasks of a removed stage may fail before their end. Adding the stage again is the way to correct their code.
 		if history := c.history.Stages[index]; spec.IsRetired(earlier) && spec.GetDefinedName(earlier) == stage.Name &&
-			history.HandoverVersion == 0 && !history.IsDeleted && !slices.Contains(c.KeptStages, uint32(index)) {
+			earlier.Placement == stage.Placement && history.HandoverVersion == 0 && !history.IsDeleted && !slices.Contains(c.KeptStages, uint32(index)) {
 			corrected := proto.CloneOf(stage)
 			corrected.Name, corrected.Inputs, corrected.Parallelism = earlier.Name, nil, earlier.Parallelism
 			c.spec.Stages[index] = corrected

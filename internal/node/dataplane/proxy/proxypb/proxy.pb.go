@@ -1301,7 +1301,9 @@ type Publish struct {
 	// The Producer.start_index of the reply that acknowledged acknowledged_sequence.
 	AcknowledgedStartIndex uint64 `protobuf:"varint,9,opt,name=acknowledged_start_index,json=acknowledgedStartIndex,proto3" json:"acknowledged_start_index,omitempty"`
 	// Added to Producer.client_hashes with the first new message.
-	ClientHashes  []uint32 `protobuf:"varint,10,rep,packed,name=client_hashes,json=clientHashes,proto3" json:"client_hashes,omitempty"`
+	ClientHashes []uint32 `protobuf:"varint,10,rep,packed,name=client_hashes,json=clientHashes,proto3" json:"client_hashes,omitempty"`
+	// Only to a collector: the revision of the pipeline that the sender knows, and to which destinations may refer.
+	Revision      uint64 `protobuf:"varint,220,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1406,6 +1408,13 @@ func (x *Publish) GetClientHashes() []uint32 {
 	return nil
 }
 
+func (x *Publish) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // Message is a published message.
 type Message struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1414,8 +1423,10 @@ type Message struct {
 	// As in furrow.steplog.v1.Producer.
 	ClientHash     uint32 `protobuf:"fixed32,3,opt,name=client_hash,json=clientHash,proto3" json:"client_hash,omitempty"`
 	ClientSequence uint64 `protobuf:"varint,4,opt,name=client_sequence,json=clientSequence,proto3" json:"client_sequence,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only in an output of a per-node task: the reader that receives it, ident.DeadLetterDestination, or "" for all readers.
+	Destination   string `protobuf:"bytes,220,opt,name=destination,proto3" json:"destination,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
@@ -1474,6 +1485,13 @@ func (x *Message) GetClientSequence() uint64 {
 		return x.ClientSequence
 	}
 	return 0
+}
+
+func (x *Message) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
 }
 
 // OpenCursor registers a consumer, and asks for the position from which to subscribe.
@@ -1799,7 +1817,7 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"transferId\x12\x1d\n" +
 	"\n" +
 	"page_index\x18\x02 \x01(\x04R\tpageIndex\x12(\n" +
-	"\x04page\x18\x03 \x01(\v2\x14.furrow.v1.StatePageR\x04page\"\xc8\x03\n" +
+	"\x04page\x18\x03 \x01(\v2\x14.furrow.v1.StatePageR\x04page\"\xe5\x03\n" +
 	"\aPublish\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\tR\bproducer\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12(\n" +
@@ -1811,14 +1829,16 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\x06run_id\x18\b \x01(\x04R\x05runId\x128\n" +
 	"\x18acknowledged_start_index\x18\t \x01(\x04R\x16acknowledgedStartIndex\x12#\n" +
 	"\rclient_hashes\x18\n" +
-	" \x03(\rR\fclientHashesB\x10\n" +
-	"\x0e_previous_hash\"\x7f\n" +
+	" \x03(\rR\fclientHashes\x12\x1b\n" +
+	"\brevision\x18\xdc\x01 \x01(\x04R\brevisionB\x10\n" +
+	"\x0e_previous_hash\"\xa2\x01\n" +
 	"\aMessage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x1f\n" +
 	"\vclient_hash\x18\x03 \x01(\aR\n" +
 	"clientHash\x12'\n" +
-	"\x0fclient_sequence\x18\x04 \x01(\x04R\x0eclientSequence\"\xc7\x01\n" +
+	"\x0fclient_sequence\x18\x04 \x01(\x04R\x0eclientSequence\x12!\n" +
+	"\vdestination\x18\xdc\x01 \x01(\tR\vdestination\"\xc7\x01\n" +
 	"\n" +
 	"OpenCursor\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\rR\x04edge\x12\x1a\n" +

@@ -164,8 +164,12 @@ type State struct {
 	UncertainCount uint64 `protobuf:"varint,12,opt,name=uncertain_count,json=uncertainCount,proto3" json:"uncertain_count,omitempty"`
 	// The furrow.steplog.v1.Producer.client_hashes that the tasks had at any disk fault, sorted.
 	UncertainClientHashes []uint32 `protobuf:"varint,20,rep,packed,name=uncertain_client_hashes,json=uncertainClientHashes,proto3" json:"uncertain_client_hashes,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// In the input of a per-node task: the position after the last message whose step has committed.
+	ProcessedPosition uint64 `protobuf:"varint,220,opt,name=processed_position,json=processedPosition,proto3" json:"processed_position,omitempty"`
+	// In the outputs of a per-node task: its local consumers, which retain batches before first_batch.
+	Cursors       []*Cursor `protobuf:"bytes,221,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -289,6 +293,81 @@ func (x *State) GetUncertainClientHashes() []uint32 {
 	return nil
 }
 
+func (x *State) GetProcessedPosition() uint64 {
+	if x != nil {
+		return x.ProcessedPosition
+	}
+	return 0
+}
+
+func (x *State) GetCursors() []*Cursor {
+	if x != nil {
+		return x.Cursors
+	}
+	return nil
+}
+
+// Cursor is the position of the next message of a local consumer. A position is the number of a batch times 256, plus an index in it.
+type Cursor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Consumer      string                 `protobuf:"bytes,1,opt,name=consumer,proto3" json:"consumer,omitempty"`
+	IsDeadLetters bool                   `protobuf:"varint,2,opt,name=is_dead_letters,json=isDeadLetters,proto3" json:"is_dead_letters,omitempty"`
+	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cursor) Reset() {
+	*x = Cursor{}
+	mi := &file_furrow_spool_v1_spool_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cursor) ProtoMessage() {}
+
+func (x *Cursor) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_spool_v1_spool_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
+func (*Cursor) Descriptor() ([]byte, []int) {
+	return file_furrow_spool_v1_spool_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Cursor) GetConsumer() string {
+	if x != nil {
+		return x.Consumer
+	}
+	return ""
+}
+
+func (x *Cursor) GetIsDeadLetters() bool {
+	if x != nil {
+		return x.IsDeadLetters
+	}
+	return false
+}
+
+func (x *Cursor) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 // BatchRange is the batch numbers from start, and below end.
 type BatchRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -300,7 +379,7 @@ type BatchRange struct {
 
 func (x *BatchRange) Reset() {
 	*x = BatchRange{}
-	mi := &file_furrow_spool_v1_spool_proto_msgTypes[3]
+	mi := &file_furrow_spool_v1_spool_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +391,7 @@ func (x *BatchRange) String() string {
 func (*BatchRange) ProtoMessage() {}
 
 func (x *BatchRange) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_spool_v1_spool_proto_msgTypes[3]
+	mi := &file_furrow_spool_v1_spool_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +404,7 @@ func (x *BatchRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRange.ProtoReflect.Descriptor instead.
 func (*BatchRange) Descriptor() ([]byte, []int) {
-	return file_furrow_spool_v1_spool_proto_rawDescGZIP(), []int{3}
+	return file_furrow_spool_v1_spool_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BatchRange) GetStart() uint64 {
@@ -355,7 +434,7 @@ type Partition struct {
 
 func (x *Partition) Reset() {
 	*x = Partition{}
-	mi := &file_furrow_spool_v1_spool_proto_msgTypes[4]
+	mi := &file_furrow_spool_v1_spool_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -367,7 +446,7 @@ func (x *Partition) String() string {
 func (*Partition) ProtoMessage() {}
 
 func (x *Partition) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_spool_v1_spool_proto_msgTypes[4]
+	mi := &file_furrow_spool_v1_spool_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,7 +459,7 @@ func (x *Partition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partition.ProtoReflect.Descriptor instead.
 func (*Partition) Descriptor() ([]byte, []int) {
-	return file_furrow_spool_v1_spool_proto_rawDescGZIP(), []int{4}
+	return file_furrow_spool_v1_spool_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Partition) GetPosition() *Position {
@@ -414,13 +493,17 @@ type Producer struct {
 	IsLossAccepted bool `protobuf:"varint,8,opt,name=is_loss_accepted,json=isLossAccepted,proto3" json:"is_loss_accepted,omitempty"`
 	// After a disk fault, the tasks may have the producer's messages up to this number from the lost disk.
 	UncertainSequence uint64 `protobuf:"varint,9,opt,name=uncertain_sequence,json=uncertainSequence,proto3" json:"uncertain_sequence,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// In the input of a per-node task, acknowledged_count counts the processed messages. This many of those await the upload of their outputs.
+	PendingCount uint64 `protobuf:"varint,220,opt,name=pending_count,json=pendingCount,proto3" json:"pending_count,omitempty"`
+	// If the producer is a per-node task: the position in its log of its last output in this spool.
+	LastOutput    uint64 `protobuf:"varint,221,opt,name=last_output,json=lastOutput,proto3" json:"last_output,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Producer) Reset() {
 	*x = Producer{}
-	mi := &file_furrow_spool_v1_spool_proto_msgTypes[5]
+	mi := &file_furrow_spool_v1_spool_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -432,7 +515,7 @@ func (x *Producer) String() string {
 func (*Producer) ProtoMessage() {}
 
 func (x *Producer) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_spool_v1_spool_proto_msgTypes[5]
+	mi := &file_furrow_spool_v1_spool_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -445,7 +528,7 @@ func (x *Producer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Producer.ProtoReflect.Descriptor instead.
 func (*Producer) Descriptor() ([]byte, []int) {
-	return file_furrow_spool_v1_spool_proto_rawDescGZIP(), []int{5}
+	return file_furrow_spool_v1_spool_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Producer) GetName() string {
@@ -511,6 +594,20 @@ func (x *Producer) GetUncertainSequence() uint64 {
 	return 0
 }
 
+func (x *Producer) GetPendingCount() uint64 {
+	if x != nil {
+		return x.PendingCount
+	}
+	return 0
+}
+
+func (x *Producer) GetLastOutput() uint64 {
+	if x != nil {
+		return x.LastOutput
+	}
+	return 0
+}
+
 // Batch is consecutive messages of one producer. It names its target in case State is damaged.
 type Batch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -535,7 +632,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_furrow_spool_v1_spool_proto_msgTypes[6]
+	mi := &file_furrow_spool_v1_spool_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +644,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_spool_v1_spool_proto_msgTypes[6]
+	mi := &file_furrow_spool_v1_spool_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +657,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_furrow_spool_v1_spool_proto_rawDescGZIP(), []int{6}
+	return file_furrow_spool_v1_spool_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Batch) GetTarget() *Target {
@@ -638,7 +735,7 @@ const file_furrow_spool_v1_spool_proto_rawDesc = "" +
 	"\x05stage\x18\x03 \x01(\tR\x05stage\":\n" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\x06R\x04hash\"\xf1\x04\n" +
+	"\x04hash\x18\x02 \x01(\x06R\x04hash\"\xd5\x05\n" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12/\n" +
 	"\x06target\x18\x02 \x01(\v2\x17.furrow.spool.v1.TargetR\x06target\x12\x1b\n" +
@@ -658,15 +755,21 @@ const file_furrow_spool_v1_spool_proto_rawDesc = "" +
 	" \x01(\x04H\x00R\x15firstDiscardableBatch\x88\x01\x01\x12#\n" +
 	"\rrelease_count\x18\v \x01(\x04R\freleaseCount\x12'\n" +
 	"\x0funcertain_count\x18\f \x01(\x04R\x0euncertainCount\x126\n" +
-	"\x17uncertain_client_hashes\x18\x14 \x03(\rR\x15uncertainClientHashesB\x1a\n" +
-	"\x18_first_discardable_batch\"4\n" +
+	"\x17uncertain_client_hashes\x18\x14 \x03(\rR\x15uncertainClientHashes\x12.\n" +
+	"\x12processed_position\x18\xdc\x01 \x01(\x04R\x11processedPosition\x122\n" +
+	"\acursors\x18\xdd\x01 \x03(\v2\x17.furrow.spool.v1.CursorR\acursorsB\x1a\n" +
+	"\x18_first_discardable_batch\"h\n" +
+	"\x06Cursor\x12\x1a\n" +
+	"\bconsumer\x18\x01 \x01(\tR\bconsumer\x12&\n" +
+	"\x0fis_dead_letters\x18\x02 \x01(\bR\risDeadLetters\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"4\n" +
 	"\n" +
 	"BatchRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\"r\n" +
 	"\tPartition\x125\n" +
 	"\bposition\x18\x01 \x01(\v2\x19.furrow.spool.v1.PositionR\bposition\x12.\n" +
-	"\x13first_certain_batch\x18\x02 \x01(\x04R\x11firstCertainBatch\"\x8f\x03\n" +
+	"\x13first_certain_batch\x18\x02 \x01(\x04R\x11firstCertainBatch\"\xd7\x03\n" +
 	"\bProducer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x125\n" +
 	"\bposition\x18\x02 \x01(\v2\x19.furrow.spool.v1.PositionR\bposition\x12>\n" +
@@ -677,7 +780,10 @@ const file_furrow_spool_v1_spool_proto_rawDesc = "" +
 	"isFinished\x12#\n" +
 	"\rlost_sequence\x18\a \x01(\x04R\flostSequence\x12(\n" +
 	"\x10is_loss_accepted\x18\b \x01(\bR\x0eisLossAccepted\x12-\n" +
-	"\x12uncertain_sequence\x18\t \x01(\x04R\x11uncertainSequence\"\x98\x03\n" +
+	"\x12uncertain_sequence\x18\t \x01(\x04R\x11uncertainSequence\x12$\n" +
+	"\rpending_count\x18\xdc\x01 \x01(\x04R\fpendingCount\x12 \n" +
+	"\vlast_output\x18\xdd\x01 \x01(\x04R\n" +
+	"lastOutput\"\x98\x03\n" +
 	"\x05Batch\x12/\n" +
 	"\x06target\x18\x01 \x01(\v2\x17.furrow.spool.v1.TargetR\x06target\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12+\n" +
@@ -702,34 +808,36 @@ func file_furrow_spool_v1_spool_proto_rawDescGZIP() []byte {
 	return file_furrow_spool_v1_spool_proto_rawDescData
 }
 
-var file_furrow_spool_v1_spool_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_furrow_spool_v1_spool_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_furrow_spool_v1_spool_proto_goTypes = []any{
 	(*Target)(nil),          // 0: furrow.spool.v1.Target
 	(*Position)(nil),        // 1: furrow.spool.v1.Position
 	(*State)(nil),           // 2: furrow.spool.v1.State
-	(*BatchRange)(nil),      // 3: furrow.spool.v1.BatchRange
-	(*Partition)(nil),       // 4: furrow.spool.v1.Partition
-	(*Producer)(nil),        // 5: furrow.spool.v1.Producer
-	(*Batch)(nil),           // 6: furrow.spool.v1.Batch
-	(*identpb.Member)(nil),  // 7: furrow.ident.v1.Member
-	(*proxypb.Message)(nil), // 8: furrow.proxy.v1.Message
+	(*Cursor)(nil),          // 3: furrow.spool.v1.Cursor
+	(*BatchRange)(nil),      // 4: furrow.spool.v1.BatchRange
+	(*Partition)(nil),       // 5: furrow.spool.v1.Partition
+	(*Producer)(nil),        // 6: furrow.spool.v1.Producer
+	(*Batch)(nil),           // 7: furrow.spool.v1.Batch
+	(*identpb.Member)(nil),  // 8: furrow.ident.v1.Member
+	(*proxypb.Message)(nil), // 9: furrow.proxy.v1.Message
 }
 var file_furrow_spool_v1_spool_proto_depIdxs = []int32{
 	0,  // 0: furrow.spool.v1.State.target:type_name -> furrow.spool.v1.Target
-	4,  // 1: furrow.spool.v1.State.partitions:type_name -> furrow.spool.v1.Partition
-	7,  // 2: furrow.spool.v1.State.writer:type_name -> furrow.ident.v1.Member
-	3,  // 3: furrow.spool.v1.State.repetition_ranges:type_name -> furrow.spool.v1.BatchRange
-	1,  // 4: furrow.spool.v1.Partition.position:type_name -> furrow.spool.v1.Position
-	1,  // 5: furrow.spool.v1.Producer.position:type_name -> furrow.spool.v1.Position
-	1,  // 6: furrow.spool.v1.Producer.request_start:type_name -> furrow.spool.v1.Position
-	0,  // 7: furrow.spool.v1.Batch.target:type_name -> furrow.spool.v1.Target
-	5,  // 8: furrow.spool.v1.Batch.producer:type_name -> furrow.spool.v1.Producer
-	8,  // 9: furrow.spool.v1.Batch.messages:type_name -> furrow.proxy.v1.Message
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	5,  // 1: furrow.spool.v1.State.partitions:type_name -> furrow.spool.v1.Partition
+	8,  // 2: furrow.spool.v1.State.writer:type_name -> furrow.ident.v1.Member
+	4,  // 3: furrow.spool.v1.State.repetition_ranges:type_name -> furrow.spool.v1.BatchRange
+	3,  // 4: furrow.spool.v1.State.cursors:type_name -> furrow.spool.v1.Cursor
+	1,  // 5: furrow.spool.v1.Partition.position:type_name -> furrow.spool.v1.Position
+	1,  // 6: furrow.spool.v1.Producer.position:type_name -> furrow.spool.v1.Position
+	1,  // 7: furrow.spool.v1.Producer.request_start:type_name -> furrow.spool.v1.Position
+	0,  // 8: furrow.spool.v1.Batch.target:type_name -> furrow.spool.v1.Target
+	6,  // 9: furrow.spool.v1.Batch.producer:type_name -> furrow.spool.v1.Producer
+	9,  // 10: furrow.spool.v1.Batch.messages:type_name -> furrow.proxy.v1.Message
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_furrow_spool_v1_spool_proto_init() }
@@ -744,7 +852,7 @@ func file_furrow_spool_v1_spool_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_spool_v1_spool_proto_rawDesc), len(file_furrow_spool_v1_spool_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

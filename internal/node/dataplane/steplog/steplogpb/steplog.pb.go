@@ -1083,8 +1083,10 @@ type Producer struct {
 	ClientHash     uint32 `protobuf:"fixed32,13,opt,name=client_hash,json=clientHash,proto3" json:"client_hash,omitempty"`
 	ClientSequence uint64 `protobuf:"varint,14,opt,name=client_sequence,json=clientSequence,proto3" json:"client_sequence,omitempty"`
 	// Only in a State and a reply: the highest client_sequence of the latest clients, and the number of messages that they cover.
-	Clients       []*ClientPosition `protobuf:"bytes,180,rep,name=clients,proto3" json:"clients,omitempty"`
-	CoveredCount  uint64            `protobuf:"varint,181,opt,name=covered_count,json=coveredCount,proto3" json:"covered_count,omitempty"`
+	Clients      []*ClientPosition `protobuf:"bytes,180,rep,name=clients,proto3" json:"clients,omitempty"`
+	CoveredCount uint64            `protobuf:"varint,181,opt,name=covered_count,json=coveredCount,proto3" json:"covered_count,omitempty"`
+	// Only in a per-node task, whose producers are spools: the position after the message in its spool.
+	SpoolPosition uint64 `protobuf:"varint,220,opt,name=spool_position,json=spoolPosition,proto3" json:"spool_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1231,6 +1233,13 @@ func (x *Producer) GetCoveredCount() uint64 {
 	return 0
 }
 
+func (x *Producer) GetSpoolPosition() uint64 {
+	if x != nil {
+		return x.SpoolPosition
+	}
+	return 0
+}
+
 // ClientPosition is the last message that a task has from one client of a spool.
 type ClientPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1353,6 +1362,8 @@ type Published struct {
 	Payload  []byte                 `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
 	// If not 0, the payload equals that of the step's output with this number, counted from 1.
 	PayloadOutput uint32 `protobuf:"varint,4,opt,name=payload_output,json=payloadOutput,proto3" json:"payload_output,omitempty"`
+	// In a per-node task, the stage that emitted it. In a collector, furrow.proxy.v1.Message.destination.
+	Stage         string `protobuf:"bytes,220,opt,name=stage,proto3" json:"stage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1413,6 +1424,13 @@ func (x *Published) GetPayloadOutput() uint32 {
 		return x.PayloadOutput
 	}
 	return 0
+}
+
+func (x *Published) GetStage() string {
+	if x != nil {
+		return x.Stage
+	}
+	return ""
 }
 
 // RecordedValue is the result of one call of Context.Record.
@@ -2606,7 +2624,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x127\n" +
 	"\bposition\x18\x02 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12\x1f\n" +
 	"\vend_version\x18\x03 \x01(\x04R\n" +
-	"endVersion\"\xd6\x04\n" +
+	"endVersion\"\xfe\x04\n" +
 	"\bProducer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +
@@ -2628,7 +2646,8 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"clientHash\x12'\n" +
 	"\x0fclient_sequence\x18\x0e \x01(\x04R\x0eclientSequence\x12<\n" +
 	"\aclients\x18\xb4\x01 \x03(\v2!.furrow.steplog.v1.ClientPositionR\aclients\x12$\n" +
-	"\rcovered_count\x18\xb5\x01 \x01(\x04R\fcoveredCount\"I\n" +
+	"\rcovered_count\x18\xb5\x01 \x01(\x04R\fcoveredCount\x12&\n" +
+	"\x0espool_position\x18\xdc\x01 \x01(\x04R\rspoolPosition\"I\n" +
 	"\x0eClientPosition\x12\x1b\n" +
 	"\tname_hash\x18\x01 \x01(\aR\bnameHash\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"n\n" +
@@ -2636,12 +2655,13 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\n" +
 	"min_run_id\x18\x02 \x01(\x04R\bminRunId\x12+\n" +
-	"\x12max_deleted_run_id\x18\x03 \x01(\x04R\x0fmaxDeletedRunId\"\x97\x01\n" +
+	"\x12max_deleted_run_id\x18\x03 \x01(\x04R\x0fmaxDeletedRunId\"\xae\x01\n" +
 	"\tPublished\x127\n" +
 	"\bproducer\x18\x01 \x01(\v2\x1b.furrow.steplog.v1.ProducerR\bproducer\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12%\n" +
-	"\x0epayload_output\x18\x04 \x01(\rR\rpayloadOutput\";\n" +
+	"\x0epayload_output\x18\x04 \x01(\rR\rpayloadOutput\x12\x15\n" +
+	"\x05stage\x18\xdc\x01 \x01(\tR\x05stage\";\n" +
 	"\rRecordedValue\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\fR\x05error\"\x85\x01\n" +

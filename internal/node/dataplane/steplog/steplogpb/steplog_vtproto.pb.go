@@ -989,6 +989,13 @@ func (m *Producer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SpoolPosition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpoolPosition))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.CoveredCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CoveredCount))
 		i--
@@ -1240,6 +1247,15 @@ func (m *Published) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Stage) > 0 {
+		i -= len(m.Stage)
+		copy(dAtA[i:], m.Stage)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Stage)))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.PayloadOutput != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PayloadOutput))
@@ -2705,6 +2721,9 @@ func (m *Producer) SizeVT() (n int) {
 	if m.CoveredCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CoveredCount))
 	}
+	if m.SpoolPosition != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SpoolPosition))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2765,6 +2784,10 @@ func (m *Published) SizeVT() (n int) {
 	}
 	if m.PayloadOutput != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PayloadOutput))
+	}
+	l = len(m.Stage)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5738,6 +5761,25 @@ func (m *Producer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpoolPosition", wireType)
+			}
+			m.SpoolPosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SpoolPosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6113,6 +6155,38 @@ func (m *Published) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 220:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stage", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Stage = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -466,9 +466,11 @@ type Report struct {
 	// Those of Request.replica_nodes that are still up in the node's view, and that its logs may therefore choose.
 	UndrainedNodes []string `protobuf:"bytes,62,rep,name=undrained_nodes,json=undrainedNodes,proto3" json:"undrained_nodes,omitempty"`
 	// The lag of each of healthy_tasks.
-	HealthyLagsMs []uint64      `protobuf:"varint,50,rep,packed,name=healthy_lags_ms,json=healthyLagsMs,proto3" json:"healthy_lags_ms,omitempty"`
-	Spools        []*v1.Spool   `protobuf:"bytes,60,rep,name=spools,proto3" json:"spools,omitempty"`
-	ReplicaSets   []*ReplicaSet `protobuf:"bytes,90,rep,name=replica_sets,json=replicaSets,proto3" json:"replica_sets,omitempty"`
+	HealthyLagsMs []uint64    `protobuf:"varint,50,rep,packed,name=healthy_lags_ms,json=healthyLagsMs,proto3" json:"healthy_lags_ms,omitempty"`
+	Spools        []*v1.Spool `protobuf:"bytes,60,rep,name=spools,proto3" json:"spools,omitempty"`
+	// The tasks of per-node stages, selected like the others.
+	NodeTasks     []*v1.NodeTaskStatus `protobuf:"bytes,220,rep,name=node_tasks,json=nodeTasks,proto3" json:"node_tasks,omitempty"`
+	ReplicaSets   []*ReplicaSet        `protobuf:"bytes,90,rep,name=replica_sets,json=replicaSets,proto3" json:"replica_sets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -597,6 +599,13 @@ func (x *Report) GetHealthyLagsMs() []uint64 {
 func (x *Report) GetSpools() []*v1.Spool {
 	if x != nil {
 		return x.Spools
+	}
+	return nil
+}
+
+func (x *Report) GetNodeTasks() []*v1.NodeTaskStatus {
+	if x != nil {
+		return x.NodeTasks
 	}
 	return nil
 }
@@ -880,7 +889,7 @@ var File_furrow_query_v1_query_proto protoreflect.FileDescriptor
 
 const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfurrow/query/v1/query.proto\x12\x0ffurrow.query.v1\x1a%furrow/taskstatus/v1/taskstatus.proto\x1a\x1afurrow/v1/health_api.proto\x1a\x19furrow/v1/spool_api.proto\x1a\x18furrow/v1/pipeline.proto\x1a\x1cfurrow/v1/task_log_api.proto\"\x9a\x01\n" +
+	"\x1bfurrow/query/v1/query.proto\x12\x0ffurrow.query.v1\x1a%furrow/taskstatus/v1/taskstatus.proto\x1a\x1afurrow/v1/health_api.proto\x1a\x1cfurrow/v1/per_node_api.proto\x1a\x19furrow/v1/spool_api.proto\x1a\x18furrow/v1/pipeline.proto\x1a\x1cfurrow/v1/task_log_api.proto\"\x9a\x01\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x124\n" +
@@ -918,7 +927,7 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"isStateful\"V\n" +
 	"\x0fDelegatedReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12/\n" +
-	"\x06report\x18\x02 \x01(\v2\x17.furrow.query.v1.ReportR\x06report\"\xfb\x05\n" +
+	"\x06report\x18\x02 \x01(\v2\x17.furrow.query.v1.ReportR\x06report\"\xb6\x06\n" +
 	"\x06Report\x12&\n" +
 	"\x0fdisk_used_bytes\x18\x01 \x01(\x03R\rdiskUsedBytes\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x02 \x01(\x03R\x11diskCapacityBytes\x121\n" +
@@ -933,7 +942,9 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\x13has_needed_artifact\x18= \x01(\bR\x11hasNeededArtifact\x12'\n" +
 	"\x0fundrained_nodes\x18> \x03(\tR\x0eundrainedNodes\x12&\n" +
 	"\x0fhealthy_lags_ms\x182 \x03(\x04R\rhealthyLagsMs\x12(\n" +
-	"\x06spools\x18< \x03(\v2\x10.furrow.v1.SpoolR\x06spools\x12>\n" +
+	"\x06spools\x18< \x03(\v2\x10.furrow.v1.SpoolR\x06spools\x129\n" +
+	"\n" +
+	"node_tasks\x18\xdc\x01 \x03(\v2\x19.furrow.v1.NodeTaskStatusR\tnodeTasks\x12>\n" +
 	"\freplica_sets\x18Z \x03(\v2\x1b.furrow.query.v1.ReplicaSetR\vreplicaSets\"n\n" +
 	"\n" +
 	"ReplicaSet\x12\x12\n" +
@@ -984,21 +995,22 @@ func file_furrow_query_v1_query_proto_rawDescGZIP() []byte {
 
 var file_furrow_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_furrow_query_v1_query_proto_goTypes = []any{
-	(*Envelope)(nil),         // 0: furrow.query.v1.Envelope
-	(*Request)(nil),          // 1: furrow.query.v1.Request
-	(*StartCheck)(nil),       // 2: furrow.query.v1.StartCheck
-	(*StartOutcome)(nil),     // 3: furrow.query.v1.StartOutcome
-	(*DelegatedReport)(nil),  // 4: furrow.query.v1.DelegatedReport
-	(*Report)(nil),           // 5: furrow.query.v1.Report
-	(*ReplicaSet)(nil),       // 6: furrow.query.v1.ReplicaSet
-	(*TaskStatus)(nil),       // 7: furrow.query.v1.TaskStatus
-	(*v1.TaskLogCursor)(nil), // 8: furrow.v1.TaskLogCursor
-	(*v1.PipelineSpec)(nil),  // 9: furrow.v1.PipelineSpec
-	(*v1.TaskLogs)(nil),      // 10: furrow.v1.TaskLogs
-	(*v1.Spool)(nil),         // 11: furrow.v1.Spool
-	(taskstatuspb.Cause)(0),  // 12: furrow.taskstatus.v1.Cause
-	(*v1.Health)(nil),        // 13: furrow.v1.Health
-	(*v1.Consumer)(nil),      // 14: furrow.v1.Consumer
+	(*Envelope)(nil),          // 0: furrow.query.v1.Envelope
+	(*Request)(nil),           // 1: furrow.query.v1.Request
+	(*StartCheck)(nil),        // 2: furrow.query.v1.StartCheck
+	(*StartOutcome)(nil),      // 3: furrow.query.v1.StartOutcome
+	(*DelegatedReport)(nil),   // 4: furrow.query.v1.DelegatedReport
+	(*Report)(nil),            // 5: furrow.query.v1.Report
+	(*ReplicaSet)(nil),        // 6: furrow.query.v1.ReplicaSet
+	(*TaskStatus)(nil),        // 7: furrow.query.v1.TaskStatus
+	(*v1.TaskLogCursor)(nil),  // 8: furrow.v1.TaskLogCursor
+	(*v1.PipelineSpec)(nil),   // 9: furrow.v1.PipelineSpec
+	(*v1.TaskLogs)(nil),       // 10: furrow.v1.TaskLogs
+	(*v1.Spool)(nil),          // 11: furrow.v1.Spool
+	(*v1.NodeTaskStatus)(nil), // 12: furrow.v1.NodeTaskStatus
+	(taskstatuspb.Cause)(0),   // 13: furrow.taskstatus.v1.Cause
+	(*v1.Health)(nil),         // 14: furrow.v1.Health
+	(*v1.Consumer)(nil),       // 15: furrow.v1.Consumer
 }
 var file_furrow_query_v1_query_proto_depIdxs = []int32{
 	1,  // 0: furrow.query.v1.Envelope.request:type_name -> furrow.query.v1.Request
@@ -1012,15 +1024,16 @@ var file_furrow_query_v1_query_proto_depIdxs = []int32{
 	10, // 8: furrow.query.v1.Report.logs:type_name -> furrow.v1.TaskLogs
 	3,  // 9: furrow.query.v1.Report.start_outcome:type_name -> furrow.query.v1.StartOutcome
 	11, // 10: furrow.query.v1.Report.spools:type_name -> furrow.v1.Spool
-	6,  // 11: furrow.query.v1.Report.replica_sets:type_name -> furrow.query.v1.ReplicaSet
-	12, // 12: furrow.query.v1.TaskStatus.cause:type_name -> furrow.taskstatus.v1.Cause
-	13, // 13: furrow.query.v1.TaskStatus.health:type_name -> furrow.v1.Health
-	14, // 14: furrow.query.v1.TaskStatus.consumers:type_name -> furrow.v1.Consumer
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	12, // 11: furrow.query.v1.Report.node_tasks:type_name -> furrow.v1.NodeTaskStatus
+	6,  // 12: furrow.query.v1.Report.replica_sets:type_name -> furrow.query.v1.ReplicaSet
+	13, // 13: furrow.query.v1.TaskStatus.cause:type_name -> furrow.taskstatus.v1.Cause
+	14, // 14: furrow.query.v1.TaskStatus.health:type_name -> furrow.v1.Health
+	15, // 15: furrow.query.v1.TaskStatus.consumers:type_name -> furrow.v1.Consumer
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_furrow_query_v1_query_proto_init() }

@@ -1,0 +1,159 @@
+package nodetask
+
+import (
+	"math"
+	"slices"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/spec"
+	"furrow.example/furrow/internal/node/dataplane/proxy"
+	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
+	"furrow.example/furrow/internal/node/dataplane/replog"
+	"furrow.example/furrow/internal/node/dataplane/spool"
+	"furrow.example/furrow/internal/node/dataplane/steplog"
+	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
+)
+
+const (
+	// outputIndexBits divides a spool.Output.LogPosition into the index of a record, and the index of an output in it.
+	outputIndexBits = 22
+	readBytes       = 1 << 20
+)
+
+// outputs copies the outputs of committed steps to the spools, and then trims the input and the log. It takes the place of a proxy.Outbox.
+type outputs struct {
+	run     *run
+	storage *storage
+	// pending holds the outputs up to addedIndex that are not spooled, for each reader in order of appearance.
+	pending                  []*readerOutputs
+	addedIndex, spooledIndex uint64
+	checkpointIndex          uint64
+}
+
+type readerOutputs struct {
+	// reader is a per-node stage, or "" for the upload.
+	reader  string
+	outputs []spool.Output
+}
+
+func newOutputs(owner *run) *outputs {
+	stored := owner.task.getStorage()
+	index := min(max(stored.readNumber(progressStream, 0), owner.log.FirstIndex()-1), owner.log.LastIndex())
+	return &outputs{run: owner, storage: stored, addedIndex: index, spooledIndex: index}
+}
+
+// addRecord follows the commit of record.
+func (o *outputs) addRecord(record steplog.Record) {
+	o.addedIndex = max(o.addedIndex, record.LastIndex)
+	for index, output := range record.GetStep().GetOutputs() {
+		o.routeOutput(output, record.Index<<outputIndexBits+uint64(index))
+	}
+	if published := record.GetStep().GetPublished(); published != nil {
+		o.run.task.feed.MarkCommitted(published.Producer)
+	}
+	for _, batched := range record.GetBatchedSteps() {
+		o.run.task.feed.MarkCommitted(batched.Step.GetPublished().GetProducer())
+	}
+}
+
+// routeOutput uploads an output once for all replicated readers. It names one only if the handler has chosen that among several.
+func (o *outputs) routeOutput(output *steplogpb.Output, position uint64) {
+	env, isUploaded := o.run.Env, false
+	for _, route := range output.Routes {
+		added, reader := &proxypb.Message{Key: output.Key, Payload: output.Payload}, ""
+		if edge := steplog.Edge(route.Edge); edge == steplog.DeadLetterEdge {
+			added.Destination = ident.DeadLetterDestination
+		} else if index := edge.Consumer(env.ID.Pipeline()).StageIndex(); !edge.IsClientEdge() && index < len(env.Pipeline.Spec.Stages) {
+			if stage := env.Pipeline.Spec.Stages[index]; spec.IsPerNode(stage) {
+				reader = spec.GetDefinedName(stage)
+			} else if len(output.Routes) == 1 && (o.run.parts == nil || !slices.Equal(o.run.router.ListReaders(), []string{stage.Name})) {
+				added.Destination = spec.GetDefinedName(stage)
+			}
+		}
+		if reader != "" || !isUploaded {
+			pending := o.getPending(reader)
+			pending.outputs, isUploaded = append(pending.outputs, spool.Output{Message: added, LogPosition: position}), isUploaded || reader == ""
+		}
+	}
+}
+
+func (o *outputs) getPending(reader string) *readerOutputs {
+	for _, pending := range o.pending {
+		if pending.reader == reader {
+			return pending
+		}
+	}
+	o.pending = append(o.pending, &readerOutputs{reader: reader})
+	return o.pending[len(o.pending)-1]
+}
+
+// finishCommit follows the addRecord calls of each commit, whose outputs thus share batches.
+func (o *outputs) finishCommit() {
+	for _, pending := range o.pending {
+		if len(pending.outputs) > 0 {
+			o.run.task.feed.AppendOutputs(o.storage.logID, pending.reader, pending.outputs)
+		}
+	}
+	if o.pending = nil; o.addedIndex > o.spooledIndex {
+		o.spooledIndex = o.addedIndex
+		o.writeProgress()
+	}
+	o.run.task.feed.TrimInput()
+	o.trimLog()
+}
+
+func (o *outputs) writeProgress() { o.storage.writeNumber(progressStream, 0, o.spooledIndex) }
+
+// spoolLoggedOutputs completes the work of finishCommit for all entries of the log. A crash may have interrupted it.
+func (o *outputs) spoolLoggedOutputs() (err error) {
+	var decoder steplog.Decoder
+	o.pending = nil
+	for nextIndex := o.spooledIndex + 1; nextIndex <= o.run.log.LastIndex() && err == nil; {
+		o.run.log.Read(nextIndex, readBytes, func(entries []replog.Entry) {
+			if len(entries) == 0 {
+				err = errcode.New(errcode.DataUnavailable, "log entry %d cannot be read", nextIndex)
+			}
+			for ; len(entries) > 0 && err == nil; entries, nextIndex = entries[1:], nextIndex+1 {
+				record, isComplete, decodeErr := decoder.Decode(entries[0])
+				if err = decodeErr; isComplete {
+					o.addRecord(record)
+				}
+			}
+		})
+	}
+	for _, pending := range o.pending {
+		last := o.run.task.feed.FindLastOutput(o.storage.logID, pending.reader)
+		pending.outputs = slices.DeleteFunc(pending.outputs, func(output spool.Output) bool { return output.LogPosition <= last })
+	}
+	o.finishCommit()
+	return err
+}
+
+func (o *outputs) trimLog() { o.run.log.Trim(min(o.checkpointIndex, o.spooledIndex)) }
+
+// SetCheckpointIndex implements retention.Outbox, as do the next three methods.
+func (o *outputs) SetCheckpointIndex(index uint64) {
+	o.checkpointIndex = index
+	o.trimLog()
+}
+
+func (o *outputs) IsTrimmedToCheckpoint() bool { return o.run.log.FirstIndex() >= o.checkpointIndex }
+func (*outputs) FindRetainIndex() uint64       { return math.MaxUint64 }
+func (*outputs) NeedsCheckpointToTrim() bool   { return true }
+
+// GetConsumerIntervalBytes implements admission.Outbox, as does the next method. No reader retains the log.
+func (*outputs) GetConsumerIntervalBytes() int64 { return 0 }
+func (*outputs) RequestRelease(bool)             {}
+
+// noUpstream takes the place of a proxy.Inbox. All inputs of a per-node task are published messages, which its log holds for a replay.
+type noUpstream struct{}
+
+func (noUpstream) HasUpstream() bool                         { return false }
+func (noUpstream) TakeAny() (proxy.Input, bool)              { return proxy.Input{}, false }
+func (noUpstream) TakeFrom(ident.TaskID) (proxy.Input, bool) { return proxy.Input{}, false }
+func (noUpstream) Seek(steplog.InputPositions)               {}
+func (noUpstream) Err() error                                { return nil }
+func (noUpstream) Release(steplog.InputPositions, bool)      {}
+func (noUpstream) SetCheckpointInterval(int64)               {}
+func (noUpstream) GetReleaseDemand() proxy.ReleaseDemand     { return proxy.ReleaseDemand{} }

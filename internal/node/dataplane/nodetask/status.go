@@ -1,0 +1,86 @@
+package nodetask
+
+import (
+	"cmp"
+	"fmt"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
+	"furrow.example/furrow/internal/platform"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+// ListStatuses describes this node's tasks of a pipeline, or of all pipelines if that is 0, without their health.
+func (s *Service) ListStatuses(pipeline ident.PipelineID) (statuses []*furrowv1.NodeTaskStatus) {
+	for _, listed := range platform.ListSortedValues(s.tasks) {
+		if listed.definition != nil && (pipeline == 0 || listed.id.Pipeline() == pipeline) {
+			statuses = append(statuses, listed.getStatus())
+		}
+	}
+	return statuses
+}
+
+func (t *task) getStatus() *furrowv1.NodeTaskStatus {
+	condition := t.describeCondition()
+	status := &furrowv1.NodeTaskStatus{
+		PipelineId: uint64(t.id.Pipeline()), Stage: t.stageName, Node: t.node.env.Self.Name, State: string(condition.State), Reason: condition.Reason,
+		Revision: t.definition.ClusterRevision, BacklogCount: t.feed.CountBacklog(), SpooledOutputCount: t.feed.CountPendingOutputs(), HasHeldOutputs: t.feed.IsHeld(),
+	}
+	if t.run == nil || t.run.parts == nil {
+		return status
+	}
+	state := t.run.appender.State()
+	status.InputCount, status.OutputCount, status.TimerCount = state.InputCount(), state.OutputCount(), uint64(state.CountTimers())
+	var code taskstatus.Status
+	t.run.code.AddStatus(&code)
+	status.Kind = code.FindKind(t.definition.Revision)
+	return status
+}
+
+func (t *task) describeCondition() taskstatus.Condition {
+	if t.run == nil {
+		return taskstatus.NewCondition(taskstatus.Ended, t.feed.Refusal.Error())
+	}
+	condition := t.run.describeCondition()
+	if t.adoptionAlarm.IsPending() && condition.Reason == "" {
+		condition.Reason = fmt.Sprintf("it runs revision %d until the next can start: %s", t.definition.ClusterRevision,
+			cmp.Or(t.node.Artifacts.DescribeDownloads(t.findStage()), "this node lacks its artifacts"))
+	}
+	return condition
+}
+
+// explainStall returns why the task takes no input, or "".
+func (t *task) explainStall() string {
+	if t.definition == nil {
+		return t.feed.Refusal.Error()
+	}
+	if condition := t.describeCondition(); condition.State != taskstatus.Running {
+		return fmt.Sprintf("its task is %s: %s", condition.State, taskstatus.RedactTaskError(condition.Reason))
+	}
+	return ""
+}
+
+func (r *run) describeCondition() taskstatus.Condition {
+	if failure, _ := r.supervisor.GetLastFailure(); failure.State != "" {
+		return failure
+	} else if r.parts == nil {
+		return taskstatus.NewCondition(taskstatus.Recovering, "the task reads its log")
+	}
+	waiting, isWaiting := r.code.Stepper.DescribeRetries()
+	switch condition, isStarting := r.code.DescribeStart(func(ident.TaskID) bool { return false }); {
+	case isWaiting && !r.Pipeline.IsPaused:
+		return waiting
+	case isStarting:
+		condition.Reason = cmp.Or(r.task.node.Artifacts.DescribeDownloads(r.GetStage()), condition.Reason)
+		return condition
+	case r.Pipeline.IsPaused:
+		return taskstatus.NewCondition(taskstatus.Paused, "the pipeline is paused")
+	case r.task.feed.IsOutputFull():
+		return taskstatus.NewCondition(taskstatus.Blocked, r.task.feed.DescribeFullOutput())
+	case r.throttle.IsBlocked():
+		space := r.log.MeasureDiskSpace()
+		return taskstatus.NewCondition(taskstatus.Blocked, fmt.Sprintf("the disk of node %s is too full for the next step: %d of %d bytes are free",
+			space.Node, space.FreeBytes, space.CapacityBytes))
+	}
+	return taskstatus.NewCondition(taskstatus.Running, "")
+}

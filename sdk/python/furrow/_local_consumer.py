@@ -1,0 +1,60 @@
+"""Reads the outputs of a per-node stage on their node, whether or not they are uploaded."""
+
+import base64
+import time
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+from furrow._connection import Connection
+
+
+class LocalResult(NamedTuple):
+    """An output of a per-node task. It is provisional: it may be on one disk alone, and is then lost with that."""
+
+    id: str
+    key: str
+    payload: bytes
+    stage: str
+    is_provisional: bool = True
+
+
+class LocalConsumer:
+    """Has a cursor on one node, which retains the outputs after it. See Client.open_local_consumer."""
+
+    def __init__(self, connection: Connection, pipeline: str, stage: str, name: str, dead_letters: bool) -> None:
+        self._connection = connection
+        self._consumer = {"pipeline": pipeline, "stage": stage, "name": name, "deadLetters": dead_letters}
+        self._fetch_page(1, 0)  # It creates the cursor, and binds the consumer to its stage.
+
+    def fetch(self, max_count: int = 100, wait_seconds: float = 0) -> list[LocalResult]:
+        """Return the oldest unacknowledged results, or none if none arrives within wait_seconds."""
+        deadline = time.monotonic() + wait_seconds
+        while True:
+            # Short polls tell a failed node from one that has no results.
+            results = self._fetch_page(max_count, min(1, max(0, deadline - time.monotonic())))
+            if results or time.monotonic() >= deadline:
+                return results
+
+    def acknowledge(self, results: Sequence[LocalResult]) -> None:
+        """Durably move the cursor past the last of results, and past all earlier ones."""
+        if results:
+            request = {"consumer": self._consumer, "resultId": results[-1].id}
+            self._connection.call_procedure("SpoolService/AcknowledgeLocal", request)
+
+    def delete(self) -> None:
+        """Remove the cursor, so that it retains no output."""
+        self._connection.call_procedure("SpoolService/DeleteLocalConsumer", {"consumer": self._consumer})
+
+    def _fetch_page(self, max_count: int, wait_seconds: float) -> list[LocalResult]:
+        request = {"consumer": self._consumer, "maxCount": max_count, "waitMs": round(wait_seconds * 1000)}
+        response = self._connection.call_procedure("SpoolService/FetchLocal", request)
+        self._consumer.update(pipelineId=response["pipelineId"], stage=response["stage"])
+        return [
+            LocalResult(item["id"], *decode_content(item), response["stage"]) for item in response.get("results", [])
+        ]
+
+
+def decode_content(fields: dict[str, Any]) -> tuple[str, bytes]:
+    """Return the key and the payload of a result."""
+    key = fields.get("key") or base64.b64decode(fields.get("binaryKey", "")).decode("utf-8", "surrogateescape")
+    return key, base64.b64decode(fields.get("payload", ""))
