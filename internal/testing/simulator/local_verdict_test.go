@@ -40,6 +40,7 @@ func TestStandbyTakesOverAndIsAssignedWithoutAVotersVerdict(t *testing.T) {
 		c.World.RunFor(700 * time.Millisecond)
 		assigned, _ := state.Task(c.source)
 		require.Equal(t, protocolVersion == 4, assigned.Owner.Name == record.Standby)
+		require.Equal(t, protocolVersion == 4, eventCounts["task assigned"] == 1)
 		require.True(t, state.IsLive(record.Owner))
 
 		c.World.Intercept = nil

@@ -164,7 +164,7 @@ func (l *Log) requestAssignment() {
 	if l.claim == nil || !l.claim.isLocal || l.witnesses.isAssigned {
 		return
 	}
-	l.env.Clock.AfterFunc(getFailureTimeout(l.env), func() {
+	l.env.Clock.AfterFunc(successionDelay, func() {
 		if l.phase == phaseOpen && !l.isFenced && l.claim.isLocal {
 			l.service.renewer.hastenTakeover(l.claim.expected)
 		}

@@ -111,13 +111,15 @@ func TestFencedOwnerIsAssignedAgainIfItsLocalSuccessorIsLost(t *testing.T) {
 	h.findOwner().requireComplete()
 }
 
-func TestUnassignedSuccessorKeepsItsWitnesses(t *testing.T) {
+func TestUnassignedSuccessorKeepsItsBallotAndItsWitnesses(t *testing.T) {
 	t.Parallel()
 	c, first, spare := startWithClaims(t)
 	h := first.history
 	c.authority.HasQuorum = false
 	second := h.takeOverLocally("n1", spare)
 	second.commitEntries(1, 100)
+	c.RunFor(2 * renewalDelay)
+	require.Less(t, second.log.Ballot(), second.log.assignedEpoch, "unique-ballot")
 	second.log.witnesses.moveTo(slices.Clone(h.getRecord().Witnesses.Members[:5]))
 	require.Nil(t, second.log.witnesses.next, "the replacement would close the wrong range")
 }

@@ -13,6 +13,9 @@ import (
 // failed renewal.
 const renewalDelay = 2 * time.Second
 
+// successionDelay is that wait after a local takeover has become durable. It ends well before the fenced owner's.
+const successionDelay = renewalDelay / 5
+
 // epochRenewer assigns a task to this node when a takeover has stopped its owner and no assignment has followed. Both
 // the claimant and the fenced owner try, since either may be gone. That affects all tasks of a node at once, typically
 // while consensus is slow, so they share one proposal at a time.
@@ -83,6 +86,7 @@ func (r *epochRenewer) proposeRenewals() {
 		return
 	}
 	var operations []controlstate.Operation
+	var previousOwners []string
 	r.renewals = slices.DeleteFunc(r.renewals, func(due *renewal) (isObsolete bool) {
 		if !due.isDue {
 			return false
@@ -100,6 +104,7 @@ func (r *epochRenewer) proposeRenewals() {
 				Task: due.task, Epoch: due.epoch, Owner: roles.Owner, Standby: roles.Standby, SecondStandby: roles.SecondStandby,
 				IsLogOnly: roles.IsLogOnly,
 			})
+			previousOwners = append(previousOwners, record.Owner.Name)
 		}
 		return roles.Owner != r.env.Self
 	})
@@ -108,11 +113,23 @@ func (r *epochRenewer) proposeRenewals() {
 	}
 	r.env.Logger.Info("epoch renewal proposed", "task_count", len(operations))
 	r.isProposing = true
-	r.control.Propose(0, operations, proposalTimeout, func(_ []error, err error) {
+	r.control.Propose(0, operations, proposalTimeout, func(results []error, err error) {
+		for index, result := range results {
+			if result == nil && previousOwners[index] != r.env.Self.Name {
+				r.logTakeover(operations[index].(controlstate.Assign).Task, previousOwners[index])
+			}
+		}
 		if r.isProposing = false; err != nil {
 			r.alarm.Reset(renewalDelay)
 		} else {
 			r.alarm.Reset(0)
 		}
 	})
+}
+
+// logTakeover writes the trace event that the proposer of an assignment owes.
+func (r *epochRenewer) logTakeover(task ident.TaskID, previousOwner string) {
+	if record, found := r.control.State().Task(task); found && record.Owner == r.env.Self {
+		r.env.Logger.Info("task assigned", "task", task.String(), "epoch", record.Epoch, "node", r.env.Self.Name, "previous", previousOwner, "planned", false)
+	}
 }

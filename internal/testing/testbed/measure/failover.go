@@ -188,7 +188,9 @@ func (t *failoverTracker) observeMove(id checker.EndpointID) {
 	for _, open := range t.outages[id] {
 		open.assignmentCount++
 		open.replacement = owner
-		open.phaseEnds.clearFrom(history.TaskAssigned)
+		if open.assignmentCount > 1 { // The first replacement works before its assignment.
+			open.phaseEnds.clearFrom(history.TaskAssigned)
+		}
 		t.replaceConsumedProbe(open)
 	}
 	if lost := t.losses[owner]; lost != nil && len(t.outages[id]) == 0 {
@@ -209,7 +211,7 @@ func (t *failoverTracker) observeTrace(trace *history.Trace) {
 		lost.suspectedAt = cmp.Or(lost.suspectedAt, t.now)
 	} else if lost != nil && trace.Message == history.NodeFailed {
 		lost.failedAt = cmp.Or(lost.failedAt, t.now)
-	} else if id, found := t.tasks.ids[trace.Task]; found && trace.Epoch == t.tasks.Get(id).Epoch {
+	} else if id, found := t.tasks.ids[trace.Task]; found && trace.Epoch >= t.tasks.Get(id).Epoch {
 		for _, open := range t.outages[id] {
 			if trace.Epoch > open.epoch {
 				open.phaseEnds.setOnce(trace.Message, t.now)
