@@ -37,6 +37,7 @@ type Client struct {
 	endpoints   *endpointSet
 	revocations *revocationList
 	timeScale   sharedScale
+	location    location
 	// hasProtocol4 is set once a node has accepted an upload in chunks.
 	hasProtocol4 atomic.Bool
 	// ownSocket is nil if the caller supplied Config.PacketConn.

@@ -81,14 +81,15 @@ func (q *partitionConsumer) runAttempt(attempt *streamAttempt) error {
 	first := stream.buildRequest()
 	first.Task, first.Consumer, first.DeadLetters = q.task, c.config.Name, c.config.DeadLetters
 	first.Scope, first.CursorIndex = wire.SelectScope(c.config.Stage), q.cursorIndex
-	first.FollowsFailureTimeout = true
+	first.FollowsFailureTimeout, first.ClientCell = true, c.client.getCell(attempt.endpoint.address)
 	if q.receivedSequence > 0 {
 		first.AfterSequence, stream.streamSequence = new(q.receivedSequence), q.receivedSequence
 	}
 	c.mutex.Unlock()
 	nextRequest := func(ctx context.Context) *furrowv1.ConsumeStreamRequest {
 		// A stream that has been replaced meanwhile must not acknowledge results at which its successor starts.
-		if request := stream.waitForRequest(ctx); attempt.gate.waitUntilOpen(ctx) {
+		if request := stream.waitForRequest(ctx); request != nil && attempt.gate.waitUntilOpen(ctx) {
+			request.ClientCell = c.client.getCell(attempt.endpoint.address)
 			return request
 		}
 		return nil

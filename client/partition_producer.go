@@ -193,6 +193,7 @@ func (q *partitionProducer) waitForBatch(ctx context.Context, attempt *streamAtt
 		return nil
 	}
 	request := &furrowv1.PublishStreamRequest{Previous: &furrowv1.ProducerPosition{Sequence: sentSequence, Hash: unsent[0].previousHash}}
+	request.ClientCell = q.producer.client.getCell(attempt.endpoint.address)
 	attempt.batchUpload.Store(&batchUpload{partition: q, startTime: time.Now(), offset: unsent[0].offset, hasSmallReads: !q.hasAcknowledgement})
 	batchBytes := 0
 	for index, message := range unsent {

@@ -9,6 +9,7 @@ import (
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/degradation"
 	"furrow.example/furrow/internal/node/controlplane/detector"
+	"furrow.example/furrow/internal/node/controlplane/locality"
 	"furrow.example/furrow/internal/node/controlplane/placement"
 	"furrow.example/furrow/internal/node/controlplane/scheduler"
 	"furrow.example/furrow/internal/node/dataplane/artifact"
@@ -39,6 +40,7 @@ type Node struct {
 	Control     *control.Service
 	Detector    *detector.Detector
 	Degradation *degradation.Monitor
+	Locality    *locality.Service
 	Placement   *placement.Policy
 	Logs        *replog.Service
 	Artifacts   *artifact.Service
@@ -62,6 +64,7 @@ func New(env platform.Env, config Config) *Node {
 	env.Network = n.Control.Network()
 	n.Detector = detector.New(env, n.Control)
 	n.Degradation = degradation.New(env, n.Control, n.Detector, timedStore)
+	n.Locality = locality.New(env, n.Control)
 	n.Placement = placement.New(env, n.Control, n.Detector)
 
 	// The parts that choose among many peers must see links as they are. The others need particular nodes.
@@ -74,6 +77,7 @@ func New(env platform.Env, config Config) *Node {
 	config.Launcher = n.Secrets.WrapLauncher(config.Launcher)
 	n.Runner = runner.New(relayedEnv, n.Control, n.Detector, n.Logs, config.Launcher)
 	n.Gateway = gateway.New(relayedEnv, n.Control, n.Detector, n.Logs)
+	n.Gateway.OnPublish = n.Locality.RecordPublish
 	n.Health = health.NewMonitor(env, n.Control, n.Detector, n.Runner)
 	n.Health.DescribeDownloads = n.Artifacts.DescribeDownloads
 	n.Query = query.New(relayedEnv, n.Runner, n.Health)
@@ -93,6 +97,7 @@ func New(env platform.Env, config Config) *Node {
 	}
 	n.Scheduler = scheduler.New(env, n.Control, n.Detector, n.Query.CheckStandby)
 	n.Overview = overview.New(relayedEnv, n.Control, n.Query, n.Scheduler)
+	n.Scheduler.EnableHoming(scheduler.HomingMeters{MeasureLog: n.Logs.MeasureReplica, IsCellBusy: n.Locality.IsCellBusy})
 	n.Scheduler.WatchIntents(n.Logs.ClaimLog)
 	n.Scheduler.WatchSuccessions(n.Logs.TakeOverLog)
 	n.Runner.WatchLaunchFailures(n.Scheduler.RelocateTask)

@@ -17,6 +17,8 @@ const (
 	WorkFollowerChange Work = 4
 	// WorkDegradation reports a node as degraded, or as recovered.
 	WorkDegradation Work = 4
+	// WorkScan measures the round trips to a few nodes of several cells.
+	WorkScan Work = 4
 	// WorkMove moves one task away from an owner that is alive.
 	WorkMove Work = 4
 )

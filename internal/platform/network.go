@@ -33,6 +33,7 @@ const (
 	ServiceDegradation
 	ServiceChunk
 	ServiceSecret
+	ServiceLocality
 )
 
 // ServiceNames has the name of each service in metrics and reports.
@@ -50,6 +51,7 @@ var ServiceNames = map[Service]string{
 	ServiceRelay:       "relay",
 	ServiceDegradation: "degradation",
 	ServiceChunk:       "chunk",
+	ServiceLocality:    "locality",
 	ServiceSecret:      "secret",
 }
 

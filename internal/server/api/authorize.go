@@ -24,6 +24,7 @@ var requiredRoles = map[string]pki.Role{
 	"/grpc.reflection.v1.ServerReflection/ServerReflectionInfo":      anyRole,
 	"/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo": anyRole,
 
+	rpc.FurrowServiceLocateProcedure:      anyRole,
 	rpc.FurrowServiceDiscoverProcedure:    anyRole,
 	rpc.FurrowServiceGetPipelineProcedure: anyRole,
 

@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -20,9 +21,11 @@ import (
 	"furrow.example/furrow/task"
 )
 
-// serveSimulatedNode returns the API of the node n1. Until the test ends, its event loop advances cluster whenever mayAdvance holds.
+// serveSimulatedNode returns the API of the first running node, normally n1. Until the test ends, its event loop advances cluster whenever mayAdvance holds.
 func serveSimulatedNode(t *testing.T, cluster *simulator.Cluster, mayAdvance func(*server) bool) *server {
-	s := &server{loop: eventloop.New(time.Now), node: cluster.Node("n1"), logger: slog.New(slog.DiscardHandler), pipelineReads: pipelineReads{}}
+	hosts := cluster.World.Hosts()
+	served := cluster.Node(hosts[slices.IndexFunc(hosts, (*sim.Host).IsRunning)].Name)
+	s := &server{loop: eventloop.New(time.Now), node: served, logger: slog.New(slog.DiscardHandler), pipelineReads: pipelineReads{}}
 	var advanceWorld func()
 	advanceWorld = func() {
 		if mayAdvance(s) {

@@ -24,9 +24,11 @@ const (
 
 type consumeSession struct {
 	*session
-	consumer string
-	output   gateway.Output
-	results  *resultQueue
+	// clientCell is a string.
+	clientCell atomic.Value
+	consumer   string
+	output     gateway.Output
+	results    *resultQueue
 	// followsLayout means that the client reads the tasks that replace this one.
 	followsLayout bool
 	afterSequence *uint64
@@ -84,11 +86,14 @@ func (s *server) openConsumeSession(ctx context.Context, first *furrowv1.Consume
 		return nil, err
 	}
 	c := &consumeSession{
-		session: s.newSession(ctx, task, s.node.Gateway.SelectConsumerNodes), consumer: first.GetConsumer(),
-		output: selectOutput(first.GetDeadLetters()), cursorChanged: newSignal(), followsLayout: first.GetTask().GroupIndex != nil,
+		consumer: first.GetConsumer(), output: selectOutput(first.GetDeadLetters()), cursorChanged: newSignal(), followsLayout: first.GetTask().GroupIndex != nil,
 		afterSequence: first.AfterSequence, clientCursorIndex: first.GetCursorIndex(),
 		awaitsCursorIndex: first.GetCursorIndex() == 0 && first.GetAcknowledgeSequence() == 0,
 	}
+	c.clientCell.Store(first.GetClientCell())
+	c.session = s.newSession(ctx, task, func(task ident.TaskID) (preferred, fallback string) {
+		return s.node.Gateway.SelectConsumerNodes(task, c.clientCell.Load().(string))
+	})
 	c.checkedRevision.Store(first.GetTask().GetLayoutRevision())
 	windowBytes := stageWindowBytes / max(1, int(pipeline.Spec.GetStages()[task.StageIndex()].GetParallelism()))
 	history := gateway.ConsumerHistory{CursorIndex: first.GetCursorIndex(), ReceivedEpoch: first.GetReceivedEpoch()}
@@ -97,6 +102,7 @@ func (s *server) openConsumeSession(ctx context.Context, first *furrowv1.Consume
 }
 
 func (c *consumeSession) handleRequest(request *furrowv1.ConsumeStreamRequest) error {
+	c.clientCell.Store(request.GetClientCell())
 	if request.GetCreditBytes() > 0 {
 		c.creditBytes.Add(int64(request.GetCreditBytes()))
 		c.changed.notify()

@@ -110,6 +110,7 @@ func (p *publishSession) handleRequest(request *furrowv1.PublishStreamRequest) e
 		}
 		p.cancels[request] = p.node.Gateway.PublishBatch(p.task, gateway.Batch{
 			Producer: p.producer, FirstSequence: firstSequence, PreviousHash: &previousHash, Messages: messages, RunID: p.runID,
+			ClientCell: request.GetClientCell(),
 			OnProgress: func(stored gateway.ProducerPosition) {
 				p.finishBatch(&committedBatch{min(stored.Sequence, lastSequence), stored}, nil)
 			},

@@ -24,9 +24,10 @@ var File_furrow_v1_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x13furrow/v1/api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/cluster_api.proto\x1a\x1afurrow/v1/health_api.proto\x1a\x1bfurrow/v1/message_api.proto\x1a\x1cfurrow/v1/overview_api.proto\x1a\x1cfurrow/v1/pipeline_api.proto\x1a\x1cfurrow/v1/producer_api.proto\x1a\x1cfurrow/v1/task_log_api.proto2\xb6\x12\n" +
+	"\x13furrow/v1/api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/cluster_api.proto\x1a\x1afurrow/v1/health_api.proto\x1a\x1cfurrow/v1/location_api.proto\x1a\x1bfurrow/v1/message_api.proto\x1a\x1cfurrow/v1/overview_api.proto\x1a\x1cfurrow/v1/pipeline_api.proto\x1a\x1cfurrow/v1/producer_api.proto\x1a\x1cfurrow/v1/task_log_api.proto2\xf5\x12\n" +
 	"\rFurrowService\x12C\n" +
-	"\bDiscover\x12\x1a.furrow.v1.DiscoverRequest\x1a\x1b.furrow.v1.DiscoverResponse\x12F\n" +
+	"\bDiscover\x12\x1a.furrow.v1.DiscoverRequest\x1a\x1b.furrow.v1.DiscoverResponse\x12=\n" +
+	"\x06Locate\x12\x18.furrow.v1.LocateRequest\x1a\x19.furrow.v1.LocateResponse\x12F\n" +
 	"\tBootstrap\x12\x1b.furrow.v1.BootstrapRequest\x1a\x1c.furrow.v1.BootstrapResponse\x12P\n" +
 	"\x10GetClusterStatus\x12\".furrow.v1.GetClusterStatusRequest\x1a\x18.furrow.v1.ClusterStatus\x12U\n" +
 	"\x0eRecoverCluster\x12 .furrow.v1.RecoverClusterRequest\x1a!.furrow.v1.RecoverClusterResponse\x12F\n" +
@@ -60,127 +61,131 @@ const file_furrow_v1_api_proto_rawDesc = "" +
 
 var file_furrow_v1_api_proto_goTypes = []any{
 	(*DiscoverRequest)(nil),           // 0: furrow.v1.DiscoverRequest
-	(*BootstrapRequest)(nil),          // 1: furrow.v1.BootstrapRequest
-	(*GetClusterStatusRequest)(nil),   // 2: furrow.v1.GetClusterStatusRequest
-	(*RecoverClusterRequest)(nil),     // 3: furrow.v1.RecoverClusterRequest
-	(*ListNodesRequest)(nil),          // 4: furrow.v1.ListNodesRequest
-	(*DrainNodeRequest)(nil),          // 5: furrow.v1.DrainNodeRequest
-	(*CancelDrainRequest)(nil),        // 6: furrow.v1.CancelDrainRequest
-	(*RevokeNodeRequest)(nil),         // 7: furrow.v1.RevokeNodeRequest
-	(*RevokeTokenRequest)(nil),        // 8: furrow.v1.RevokeTokenRequest
-	(*GetOverviewRequest)(nil),        // 9: furrow.v1.GetOverviewRequest
-	(*SubmitPipelineRequest)(nil),     // 10: furrow.v1.SubmitPipelineRequest
-	(*UpdatePipelineRequest)(nil),     // 11: furrow.v1.UpdatePipelineRequest
-	(*GetPipelineRequest)(nil),        // 12: furrow.v1.GetPipelineRequest
-	(*ListPipelinesRequest)(nil),      // 13: furrow.v1.ListPipelinesRequest
-	(*GetPipelineStatusRequest)(nil),  // 14: furrow.v1.GetPipelineStatusRequest
-	(*SetPipelinePausedRequest)(nil),  // 15: furrow.v1.SetPipelinePausedRequest
-	(*DeletePipelineRequest)(nil),     // 16: furrow.v1.DeletePipelineRequest
-	(*MoveTaskRequest)(nil),           // 17: furrow.v1.MoveTaskRequest
-	(*GetTaskLogsRequest)(nil),        // 18: furrow.v1.GetTaskLogsRequest
-	(*PublishRequest)(nil),            // 19: furrow.v1.PublishRequest
-	(*GetProducerRequest)(nil),        // 20: furrow.v1.GetProducerRequest
-	(*ForgetProducerRequest)(nil),     // 21: furrow.v1.ForgetProducerRequest
-	(*ListProducersRequest)(nil),      // 22: furrow.v1.ListProducersRequest
-	(*DeleteProducersRequest)(nil),    // 23: furrow.v1.DeleteProducersRequest
-	(*FetchRequest)(nil),              // 24: furrow.v1.FetchRequest
-	(*AcknowledgeRequest)(nil),        // 25: furrow.v1.AcknowledgeRequest
-	(*ListConsumersRequest)(nil),      // 26: furrow.v1.ListConsumersRequest
-	(*DeleteConsumerRequest)(nil),     // 27: furrow.v1.DeleteConsumerRequest
-	(*PublishStreamRequest)(nil),      // 28: furrow.v1.PublishStreamRequest
-	(*ConsumeStreamRequest)(nil),      // 29: furrow.v1.ConsumeStreamRequest
-	(*DiscoverResponse)(nil),          // 30: furrow.v1.DiscoverResponse
-	(*BootstrapResponse)(nil),         // 31: furrow.v1.BootstrapResponse
-	(*ClusterStatus)(nil),             // 32: furrow.v1.ClusterStatus
-	(*RecoverClusterResponse)(nil),    // 33: furrow.v1.RecoverClusterResponse
-	(*ListNodesResponse)(nil),         // 34: furrow.v1.ListNodesResponse
-	(*DrainNodeResponse)(nil),         // 35: furrow.v1.DrainNodeResponse
-	(*CancelDrainResponse)(nil),       // 36: furrow.v1.CancelDrainResponse
-	(*RevokeNodeResponse)(nil),        // 37: furrow.v1.RevokeNodeResponse
-	(*RevokeTokenResponse)(nil),       // 38: furrow.v1.RevokeTokenResponse
-	(*Overview)(nil),                  // 39: furrow.v1.Overview
-	(*Pipeline)(nil),                  // 40: furrow.v1.Pipeline
-	(*ListPipelinesResponse)(nil),     // 41: furrow.v1.ListPipelinesResponse
-	(*PipelineStatus)(nil),            // 42: furrow.v1.PipelineStatus
-	(*SetPipelinePausedResponse)(nil), // 43: furrow.v1.SetPipelinePausedResponse
-	(*DeletePipelineResponse)(nil),    // 44: furrow.v1.DeletePipelineResponse
-	(*MoveTaskResponse)(nil),          // 45: furrow.v1.MoveTaskResponse
-	(*TaskLogs)(nil),                  // 46: furrow.v1.TaskLogs
-	(*PublishResponse)(nil),           // 47: furrow.v1.PublishResponse
-	(*GetProducerResponse)(nil),       // 48: furrow.v1.GetProducerResponse
-	(*ForgetProducerResponse)(nil),    // 49: furrow.v1.ForgetProducerResponse
-	(*ListProducersResponse)(nil),     // 50: furrow.v1.ListProducersResponse
-	(*DeleteProducersResponse)(nil),   // 51: furrow.v1.DeleteProducersResponse
-	(*FetchResponse)(nil),             // 52: furrow.v1.FetchResponse
-	(*AcknowledgeResponse)(nil),       // 53: furrow.v1.AcknowledgeResponse
-	(*ListConsumersResponse)(nil),     // 54: furrow.v1.ListConsumersResponse
-	(*DeleteConsumerResponse)(nil),    // 55: furrow.v1.DeleteConsumerResponse
-	(*PublishStreamResponse)(nil),     // 56: furrow.v1.PublishStreamResponse
-	(*ConsumeStreamResponse)(nil),     // 57: furrow.v1.ConsumeStreamResponse
+	(*LocateRequest)(nil),             // 1: furrow.v1.LocateRequest
+	(*BootstrapRequest)(nil),          // 2: furrow.v1.BootstrapRequest
+	(*GetClusterStatusRequest)(nil),   // 3: furrow.v1.GetClusterStatusRequest
+	(*RecoverClusterRequest)(nil),     // 4: furrow.v1.RecoverClusterRequest
+	(*ListNodesRequest)(nil),          // 5: furrow.v1.ListNodesRequest
+	(*DrainNodeRequest)(nil),          // 6: furrow.v1.DrainNodeRequest
+	(*CancelDrainRequest)(nil),        // 7: furrow.v1.CancelDrainRequest
+	(*RevokeNodeRequest)(nil),         // 8: furrow.v1.RevokeNodeRequest
+	(*RevokeTokenRequest)(nil),        // 9: furrow.v1.RevokeTokenRequest
+	(*GetOverviewRequest)(nil),        // 10: furrow.v1.GetOverviewRequest
+	(*SubmitPipelineRequest)(nil),     // 11: furrow.v1.SubmitPipelineRequest
+	(*UpdatePipelineRequest)(nil),     // 12: furrow.v1.UpdatePipelineRequest
+	(*GetPipelineRequest)(nil),        // 13: furrow.v1.GetPipelineRequest
+	(*ListPipelinesRequest)(nil),      // 14: furrow.v1.ListPipelinesRequest
+	(*GetPipelineStatusRequest)(nil),  // 15: furrow.v1.GetPipelineStatusRequest
+	(*SetPipelinePausedRequest)(nil),  // 16: furrow.v1.SetPipelinePausedRequest
+	(*DeletePipelineRequest)(nil),     // 17: furrow.v1.DeletePipelineRequest
+	(*MoveTaskRequest)(nil),           // 18: furrow.v1.MoveTaskRequest
+	(*GetTaskLogsRequest)(nil),        // 19: furrow.v1.GetTaskLogsRequest
+	(*PublishRequest)(nil),            // 20: furrow.v1.PublishRequest
+	(*GetProducerRequest)(nil),        // 21: furrow.v1.GetProducerRequest
+	(*ForgetProducerRequest)(nil),     // 22: furrow.v1.ForgetProducerRequest
+	(*ListProducersRequest)(nil),      // 23: furrow.v1.ListProducersRequest
+	(*DeleteProducersRequest)(nil),    // 24: furrow.v1.DeleteProducersRequest
+	(*FetchRequest)(nil),              // 25: furrow.v1.FetchRequest
+	(*AcknowledgeRequest)(nil),        // 26: furrow.v1.AcknowledgeRequest
+	(*ListConsumersRequest)(nil),      // 27: furrow.v1.ListConsumersRequest
+	(*DeleteConsumerRequest)(nil),     // 28: furrow.v1.DeleteConsumerRequest
+	(*PublishStreamRequest)(nil),      // 29: furrow.v1.PublishStreamRequest
+	(*ConsumeStreamRequest)(nil),      // 30: furrow.v1.ConsumeStreamRequest
+	(*DiscoverResponse)(nil),          // 31: furrow.v1.DiscoverResponse
+	(*LocateResponse)(nil),            // 32: furrow.v1.LocateResponse
+	(*BootstrapResponse)(nil),         // 33: furrow.v1.BootstrapResponse
+	(*ClusterStatus)(nil),             // 34: furrow.v1.ClusterStatus
+	(*RecoverClusterResponse)(nil),    // 35: furrow.v1.RecoverClusterResponse
+	(*ListNodesResponse)(nil),         // 36: furrow.v1.ListNodesResponse
+	(*DrainNodeResponse)(nil),         // 37: furrow.v1.DrainNodeResponse
+	(*CancelDrainResponse)(nil),       // 38: furrow.v1.CancelDrainResponse
+	(*RevokeNodeResponse)(nil),        // 39: furrow.v1.RevokeNodeResponse
+	(*RevokeTokenResponse)(nil),       // 40: furrow.v1.RevokeTokenResponse
+	(*Overview)(nil),                  // 41: furrow.v1.Overview
+	(*Pipeline)(nil),                  // 42: furrow.v1.Pipeline
+	(*ListPipelinesResponse)(nil),     // 43: furrow.v1.ListPipelinesResponse
+	(*PipelineStatus)(nil),            // 44: furrow.v1.PipelineStatus
+	(*SetPipelinePausedResponse)(nil), // 45: furrow.v1.SetPipelinePausedResponse
+	(*DeletePipelineResponse)(nil),    // 46: furrow.v1.DeletePipelineResponse
+	(*MoveTaskResponse)(nil),          // 47: furrow.v1.MoveTaskResponse
+	(*TaskLogs)(nil),                  // 48: furrow.v1.TaskLogs
+	(*PublishResponse)(nil),           // 49: furrow.v1.PublishResponse
+	(*GetProducerResponse)(nil),       // 50: furrow.v1.GetProducerResponse
+	(*ForgetProducerResponse)(nil),    // 51: furrow.v1.ForgetProducerResponse
+	(*ListProducersResponse)(nil),     // 52: furrow.v1.ListProducersResponse
+	(*DeleteProducersResponse)(nil),   // 53: furrow.v1.DeleteProducersResponse
+	(*FetchResponse)(nil),             // 54: furrow.v1.FetchResponse
+	(*AcknowledgeResponse)(nil),       // 55: furrow.v1.AcknowledgeResponse
+	(*ListConsumersResponse)(nil),     // 56: furrow.v1.ListConsumersResponse
+	(*DeleteConsumerResponse)(nil),    // 57: furrow.v1.DeleteConsumerResponse
+	(*PublishStreamResponse)(nil),     // 58: furrow.v1.PublishStreamResponse
+	(*ConsumeStreamResponse)(nil),     // 59: furrow.v1.ConsumeStreamResponse
 }
 var file_furrow_v1_api_proto_depIdxs = []int32{
 	0,  // 0: furrow.v1.FurrowService.Discover:input_type -> furrow.v1.DiscoverRequest
-	1,  // 1: furrow.v1.FurrowService.Bootstrap:input_type -> furrow.v1.BootstrapRequest
-	2,  // 2: furrow.v1.FurrowService.GetClusterStatus:input_type -> furrow.v1.GetClusterStatusRequest
-	3,  // 3: furrow.v1.FurrowService.RecoverCluster:input_type -> furrow.v1.RecoverClusterRequest
-	4,  // 4: furrow.v1.FurrowService.ListNodes:input_type -> furrow.v1.ListNodesRequest
-	5,  // 5: furrow.v1.FurrowService.DrainNode:input_type -> furrow.v1.DrainNodeRequest
-	6,  // 6: furrow.v1.FurrowService.CancelDrain:input_type -> furrow.v1.CancelDrainRequest
-	7,  // 7: furrow.v1.FurrowService.RevokeNode:input_type -> furrow.v1.RevokeNodeRequest
-	8,  // 8: furrow.v1.FurrowService.RevokeToken:input_type -> furrow.v1.RevokeTokenRequest
-	9,  // 9: furrow.v1.FurrowService.GetOverview:input_type -> furrow.v1.GetOverviewRequest
-	10, // 10: furrow.v1.FurrowService.SubmitPipeline:input_type -> furrow.v1.SubmitPipelineRequest
-	11, // 11: furrow.v1.FurrowService.UpdatePipeline:input_type -> furrow.v1.UpdatePipelineRequest
-	12, // 12: furrow.v1.FurrowService.GetPipeline:input_type -> furrow.v1.GetPipelineRequest
-	13, // 13: furrow.v1.FurrowService.ListPipelines:input_type -> furrow.v1.ListPipelinesRequest
-	14, // 14: furrow.v1.FurrowService.GetPipelineStatus:input_type -> furrow.v1.GetPipelineStatusRequest
-	15, // 15: furrow.v1.FurrowService.SetPipelinePaused:input_type -> furrow.v1.SetPipelinePausedRequest
-	16, // 16: furrow.v1.FurrowService.DeletePipeline:input_type -> furrow.v1.DeletePipelineRequest
-	17, // 17: furrow.v1.FurrowService.MoveTask:input_type -> furrow.v1.MoveTaskRequest
-	18, // 18: furrow.v1.FurrowService.GetTaskLogs:input_type -> furrow.v1.GetTaskLogsRequest
-	19, // 19: furrow.v1.FurrowService.Publish:input_type -> furrow.v1.PublishRequest
-	20, // 20: furrow.v1.FurrowService.GetProducer:input_type -> furrow.v1.GetProducerRequest
-	21, // 21: furrow.v1.FurrowService.ForgetProducer:input_type -> furrow.v1.ForgetProducerRequest
-	22, // 22: furrow.v1.FurrowService.ListProducers:input_type -> furrow.v1.ListProducersRequest
-	23, // 23: furrow.v1.FurrowService.DeleteProducers:input_type -> furrow.v1.DeleteProducersRequest
-	24, // 24: furrow.v1.FurrowService.Fetch:input_type -> furrow.v1.FetchRequest
-	25, // 25: furrow.v1.FurrowService.Acknowledge:input_type -> furrow.v1.AcknowledgeRequest
-	26, // 26: furrow.v1.FurrowService.ListConsumers:input_type -> furrow.v1.ListConsumersRequest
-	27, // 27: furrow.v1.FurrowService.DeleteConsumer:input_type -> furrow.v1.DeleteConsumerRequest
-	28, // 28: furrow.v1.FurrowService.PublishStream:input_type -> furrow.v1.PublishStreamRequest
-	29, // 29: furrow.v1.FurrowService.ConsumeStream:input_type -> furrow.v1.ConsumeStreamRequest
-	30, // 30: furrow.v1.FurrowService.Discover:output_type -> furrow.v1.DiscoverResponse
-	31, // 31: furrow.v1.FurrowService.Bootstrap:output_type -> furrow.v1.BootstrapResponse
-	32, // 32: furrow.v1.FurrowService.GetClusterStatus:output_type -> furrow.v1.ClusterStatus
-	33, // 33: furrow.v1.FurrowService.RecoverCluster:output_type -> furrow.v1.RecoverClusterResponse
-	34, // 34: furrow.v1.FurrowService.ListNodes:output_type -> furrow.v1.ListNodesResponse
-	35, // 35: furrow.v1.FurrowService.DrainNode:output_type -> furrow.v1.DrainNodeResponse
-	36, // 36: furrow.v1.FurrowService.CancelDrain:output_type -> furrow.v1.CancelDrainResponse
-	37, // 37: furrow.v1.FurrowService.RevokeNode:output_type -> furrow.v1.RevokeNodeResponse
-	38, // 38: furrow.v1.FurrowService.RevokeToken:output_type -> furrow.v1.RevokeTokenResponse
-	39, // 39: furrow.v1.FurrowService.GetOverview:output_type -> furrow.v1.Overview
-	40, // 40: furrow.v1.FurrowService.SubmitPipeline:output_type -> furrow.v1.Pipeline
-	40, // 41: furrow.v1.FurrowService.UpdatePipeline:output_type -> furrow.v1.Pipeline
-	40, // 42: furrow.v1.FurrowService.GetPipeline:output_type -> furrow.v1.Pipeline
-	41, // 43: furrow.v1.FurrowService.ListPipelines:output_type -> furrow.v1.ListPipelinesResponse
-	42, // 44: furrow.v1.FurrowService.GetPipelineStatus:output_type -> furrow.v1.PipelineStatus
-	43, // 45: furrow.v1.FurrowService.SetPipelinePaused:output_type -> furrow.v1.SetPipelinePausedResponse
-	44, // 46: furrow.v1.FurrowService.DeletePipeline:output_type -> furrow.v1.DeletePipelineResponse
-	45, // 47: furrow.v1.FurrowService.MoveTask:output_type -> furrow.v1.MoveTaskResponse
-	46, // 48: furrow.v1.FurrowService.GetTaskLogs:output_type -> furrow.v1.TaskLogs
-	47, // 49: furrow.v1.FurrowService.Publish:output_type -> furrow.v1.PublishResponse
-	48, // 50: furrow.v1.FurrowService.GetProducer:output_type -> furrow.v1.GetProducerResponse
-	49, // 51: furrow.v1.FurrowService.ForgetProducer:output_type -> furrow.v1.ForgetProducerResponse
-	50, // 52: furrow.v1.FurrowService.ListProducers:output_type -> furrow.v1.ListProducersResponse
-	51, // 53: furrow.v1.FurrowService.DeleteProducers:output_type -> furrow.v1.DeleteProducersResponse
-	52, // 54: furrow.v1.FurrowService.Fetch:output_type -> furrow.v1.FetchResponse
-	53, // 55: furrow.v1.FurrowService.Acknowledge:output_type -> furrow.v1.AcknowledgeResponse
-	54, // 56: furrow.v1.FurrowService.ListConsumers:output_type -> furrow.v1.ListConsumersResponse
-	55, // 57: furrow.v1.FurrowService.DeleteConsumer:output_type -> furrow.v1.DeleteConsumerResponse
-	56, // 58: furrow.v1.FurrowService.PublishStream:output_type -> furrow.v1.PublishStreamResponse
-	57, // 59: furrow.v1.FurrowService.ConsumeStream:output_type -> furrow.v1.ConsumeStreamResponse
-	30, // [30:60] is the sub-list for method output_type
-	0,  // [0:30] is the sub-list for method input_type
+	1,  // 1: furrow.v1.FurrowService.Locate:input_type -> furrow.v1.LocateRequest
+	2,  // 2: furrow.v1.FurrowService.Bootstrap:input_type -> furrow.v1.BootstrapRequest
+	3,  // 3: furrow.v1.FurrowService.GetClusterStatus:input_type -> furrow.v1.GetClusterStatusRequest
+	4,  // 4: furrow.v1.FurrowService.RecoverCluster:input_type -> furrow.v1.RecoverClusterRequest
+	5,  // 5: furrow.v1.FurrowService.ListNodes:input_type -> furrow.v1.ListNodesRequest
+	6,  // 6: furrow.v1.FurrowService.DrainNode:input_type -> furrow.v1.DrainNodeRequest
+	7,  // 7: furrow.v1.FurrowService.CancelDrain:input_type -> furrow.v1.CancelDrainRequest
+	8,  // 8: furrow.v1.FurrowService.RevokeNode:input_type -> furrow.v1.RevokeNodeRequest
+	9,  // 9: furrow.v1.FurrowService.RevokeToken:input_type -> furrow.v1.RevokeTokenRequest
+	10, // 10: furrow.v1.FurrowService.GetOverview:input_type -> furrow.v1.GetOverviewRequest
+	11, // 11: furrow.v1.FurrowService.SubmitPipeline:input_type -> furrow.v1.SubmitPipelineRequest
+	12, // 12: furrow.v1.FurrowService.UpdatePipeline:input_type -> furrow.v1.UpdatePipelineRequest
+	13, // 13: furrow.v1.FurrowService.GetPipeline:input_type -> furrow.v1.GetPipelineRequest
+	14, // 14: furrow.v1.FurrowService.ListPipelines:input_type -> furrow.v1.ListPipelinesRequest
+	15, // 15: furrow.v1.FurrowService.GetPipelineStatus:input_type -> furrow.v1.GetPipelineStatusRequest
+	16, // 16: furrow.v1.FurrowService.SetPipelinePaused:input_type -> furrow.v1.SetPipelinePausedRequest
+	17, // 17: furrow.v1.FurrowService.DeletePipeline:input_type -> furrow.v1.DeletePipelineRequest
+	18, // 18: furrow.v1.FurrowService.MoveTask:input_type -> furrow.v1.MoveTaskRequest
+	19, // 19: furrow.v1.FurrowService.GetTaskLogs:input_type -> furrow.v1.GetTaskLogsRequest
+	20, // 20: furrow.v1.FurrowService.Publish:input_type -> furrow.v1.PublishRequest
+	21, // 21: furrow.v1.FurrowService.GetProducer:input_type -> furrow.v1.GetProducerRequest
+	22, // 22: furrow.v1.FurrowService.ForgetProducer:input_type -> furrow.v1.ForgetProducerRequest
+	23, // 23: furrow.v1.FurrowService.ListProducers:input_type -> furrow.v1.ListProducersRequest
+	24, // 24: furrow.v1.FurrowService.DeleteProducers:input_type -> furrow.v1.DeleteProducersRequest
+	25, // 25: furrow.v1.FurrowService.Fetch:input_type -> furrow.v1.FetchRequest
+	26, // 26: furrow.v1.FurrowService.Acknowledge:input_type -> furrow.v1.AcknowledgeRequest
+	27, // 27: furrow.v1.FurrowService.ListConsumers:input_type -> furrow.v1.ListConsumersRequest
+	28, // 28: furrow.v1.FurrowService.DeleteConsumer:input_type -> furrow.v1.DeleteConsumerRequest
+	29, // 29: furrow.v1.FurrowService.PublishStream:input_type -> furrow.v1.PublishStreamRequest
+	30, // 30: furrow.v1.FurrowService.ConsumeStream:input_type -> furrow.v1.ConsumeStreamRequest
+	31, // 31: furrow.v1.FurrowService.Discover:output_type -> furrow.v1.DiscoverResponse
+	32, // 32: furrow.v1.FurrowService.Locate:output_type -> furrow.v1.LocateResponse
+	33, // 33: furrow.v1.FurrowService.Bootstrap:output_type -> furrow.v1.BootstrapResponse
+	34, // 34: furrow.v1.FurrowService.GetClusterStatus:output_type -> furrow.v1.ClusterStatus
+	35, // 35: furrow.v1.FurrowService.RecoverCluster:output_type -> furrow.v1.RecoverClusterResponse
+	36, // 36: furrow.v1.FurrowService.ListNodes:output_type -> furrow.v1.ListNodesResponse
+	37, // 37: furrow.v1.FurrowService.DrainNode:output_type -> furrow.v1.DrainNodeResponse
+	38, // 38: furrow.v1.FurrowService.CancelDrain:output_type -> furrow.v1.CancelDrainResponse
+	39, // 39: furrow.v1.FurrowService.RevokeNode:output_type -> furrow.v1.RevokeNodeResponse
+	40, // 40: furrow.v1.FurrowService.RevokeToken:output_type -> furrow.v1.RevokeTokenResponse
+	41, // 41: furrow.v1.FurrowService.GetOverview:output_type -> furrow.v1.Overview
+	42, // 42: furrow.v1.FurrowService.SubmitPipeline:output_type -> furrow.v1.Pipeline
+	42, // 43: furrow.v1.FurrowService.UpdatePipeline:output_type -> furrow.v1.Pipeline
+	42, // 44: furrow.v1.FurrowService.GetPipeline:output_type -> furrow.v1.Pipeline
+	43, // 45: furrow.v1.FurrowService.ListPipelines:output_type -> furrow.v1.ListPipelinesResponse
+	44, // 46: furrow.v1.FurrowService.GetPipelineStatus:output_type -> furrow.v1.PipelineStatus
+	45, // 47: furrow.v1.FurrowService.SetPipelinePaused:output_type -> furrow.v1.SetPipelinePausedResponse
+	46, // 48: furrow.v1.FurrowService.DeletePipeline:output_type -> furrow.v1.DeletePipelineResponse
+	47, // 49: furrow.v1.FurrowService.MoveTask:output_type -> furrow.v1.MoveTaskResponse
+	48, // 50: furrow.v1.FurrowService.GetTaskLogs:output_type -> furrow.v1.TaskLogs
+	49, // 51: furrow.v1.FurrowService.Publish:output_type -> furrow.v1.PublishResponse
+	50, // 52: furrow.v1.FurrowService.GetProducer:output_type -> furrow.v1.GetProducerResponse
+	51, // 53: furrow.v1.FurrowService.ForgetProducer:output_type -> furrow.v1.ForgetProducerResponse
+	52, // 54: furrow.v1.FurrowService.ListProducers:output_type -> furrow.v1.ListProducersResponse
+	53, // 55: furrow.v1.FurrowService.DeleteProducers:output_type -> furrow.v1.DeleteProducersResponse
+	54, // 56: furrow.v1.FurrowService.Fetch:output_type -> furrow.v1.FetchResponse
+	55, // 57: furrow.v1.FurrowService.Acknowledge:output_type -> furrow.v1.AcknowledgeResponse
+	56, // 58: furrow.v1.FurrowService.ListConsumers:output_type -> furrow.v1.ListConsumersResponse
+	57, // 59: furrow.v1.FurrowService.DeleteConsumer:output_type -> furrow.v1.DeleteConsumerResponse
+	58, // 60: furrow.v1.FurrowService.PublishStream:output_type -> furrow.v1.PublishStreamResponse
+	59, // 61: furrow.v1.FurrowService.ConsumeStream:output_type -> furrow.v1.ConsumeStreamResponse
+	31, // [31:62] is the sub-list for method output_type
+	0,  // [0:31] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -193,6 +198,7 @@ func file_furrow_v1_api_proto_init() {
 	}
 	file_furrow_v1_cluster_api_proto_init()
 	file_furrow_v1_health_api_proto_init()
+	file_furrow_v1_location_api_proto_init()
 	file_furrow_v1_message_api_proto_init()
 	file_furrow_v1_overview_api_proto_init()
 	file_furrow_v1_pipeline_api_proto_init()

@@ -1362,6 +1362,8 @@ type Route struct {
 	IsDetached bool `protobuf:"varint,3,opt,name=is_detached,json=isDetached,proto3" json:"is_detached,omitempty"`
 	// The API address to try if the other two nodes are silent.
 	SpareAddress string `protobuf:"bytes,4,opt,name=spare_address,json=spareAddress,proto3" json:"spare_address,omitempty"`
+	// The fleet is a mesh of several cells, so a client gains from knowing its own. See Locate.
+	HasCells bool `protobuf:"varint,110,opt,name=has_cells,json=hasCells,proto3" json:"has_cells,omitempty"`
 	// As in DiscoverResponse.
 	FailureTimeoutMs uint32 `protobuf:"varint,160,opt,name=failure_timeout_ms,json=failureTimeoutMs,proto3" json:"failure_timeout_ms,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1424,6 +1426,13 @@ func (x *Route) GetSpareAddress() string {
 		return x.SpareAddress
 	}
 	return ""
+}
+
+func (x *Route) GetHasCells() bool {
+	if x != nil {
+		return x.HasCells
+	}
+	return false
 }
 
 func (x *Route) GetFailureTimeoutMs() uint32 {
@@ -1522,6 +1531,8 @@ type PublishStreamRequest struct {
 	Messages []*Message        `protobuf:"bytes,4,rep,name=messages,proto3" json:"messages,omitempty"`
 	// As in PublishRequest.
 	RunId uint64 `protobuf:"varint,5,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// LocateResponse.client_cell, if the client knows it. The pipeline runs near most of the published bytes.
+	ClientCell string `protobuf:"bytes,110,opt,name=client_cell,json=clientCell,proto3" json:"client_cell,omitempty"`
 	// Set in the first request only. The node then spaces its keepalives by a third of Route.failure_timeout_ms, if that is
 	// over 250 ms.
 	FollowsFailureTimeout bool `protobuf:"varint,160,opt,name=follows_failure_timeout,json=followsFailureTimeout,proto3" json:"follows_failure_timeout,omitempty"`
@@ -1592,6 +1603,13 @@ func (x *PublishStreamRequest) GetRunId() uint64 {
 		return x.RunId
 	}
 	return 0
+}
+
+func (x *PublishStreamRequest) GetClientCell() string {
+	if x != nil {
+		return x.ClientCell
+	}
+	return ""
 }
 
 func (x *PublishStreamRequest) GetFollowsFailureTimeout() bool {
@@ -1684,6 +1702,8 @@ type ConsumeStreamRequest struct {
 	ReceivedEpoch uint64 `protobuf:"varint,8,opt,name=received_epoch,json=receivedEpoch,proto3" json:"received_epoch,omitempty"`
 	// Set in the first request only.
 	Scope ConsumerScope `protobuf:"varint,60,opt,name=scope,proto3,enum=furrow.v1.ConsumerScope" json:"scope,omitempty"`
+	// LocateResponse.client_cell, if the client knows it. Routes then name a replica near it.
+	ClientCell string `protobuf:"bytes,110,opt,name=client_cell,json=clientCell,proto3" json:"client_cell,omitempty"`
 	// As in PublishStreamRequest.
 	FollowsFailureTimeout bool `protobuf:"varint,160,opt,name=follows_failure_timeout,json=followsFailureTimeout,proto3" json:"follows_failure_timeout,omitempty"`
 	unknownFields         protoimpl.UnknownFields
@@ -1781,6 +1801,13 @@ func (x *ConsumeStreamRequest) GetScope() ConsumerScope {
 		return x.Scope
 	}
 	return ConsumerScope_CONSUMER_SCOPE_UNSPECIFIED
+}
+
+func (x *ConsumeStreamRequest) GetClientCell() string {
+	if x != nil {
+		return x.ClientCell
+	}
+	return ""
 }
 
 func (x *ConsumeStreamRequest) GetFollowsFailureTimeout() bool {
@@ -2041,13 +2068,14 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\x0edeleted_groups\x18\xb4\x01 \x03(\rR\rdeletedGroups\x1a=\n" +
 	"\x0fLogIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd4\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf1\x01\n" +
 	"\x05Route\x12+\n" +
 	"\x11preferred_address\x18\x01 \x01(\tR\x10preferredAddress\x12)\n" +
 	"\x10fallback_address\x18\x02 \x01(\tR\x0ffallbackAddress\x12\x1f\n" +
 	"\vis_detached\x18\x03 \x01(\bR\n" +
 	"isDetached\x12#\n" +
-	"\rspare_address\x18\x04 \x01(\tR\fspareAddress\x12-\n" +
+	"\rspare_address\x18\x04 \x01(\tR\fspareAddress\x12\x1b\n" +
+	"\thas_cells\x18n \x01(\bR\bhasCells\x12-\n" +
 	"\x12failure_timeout_ms\x18\xa0\x01 \x01(\rR\x10failureTimeoutMs\"\xc3\x01\n" +
 	"\rTaskReference\x12\x1f\n" +
 	"\vpipeline_id\x18\x01 \x01(\x04R\n" +
@@ -2057,18 +2085,20 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\vgroup_index\x18< \x01(\rH\x00R\n" +
 	"groupIndex\x88\x01\x01\x12'\n" +
 	"\x0flayout_revision\x18= \x01(\x04R\x0elayoutRevisionB\x0e\n" +
-	"\f_group_index\"\x99\x02\n" +
+	"\f_group_index\"\xba\x02\n" +
 	"\x14PublishStreamRequest\x12,\n" +
 	"\x04task\x18\x01 \x01(\v2\x18.furrow.v1.TaskReferenceR\x04task\x12\x1a\n" +
 	"\bproducer\x18\x02 \x01(\tR\bproducer\x127\n" +
 	"\bprevious\x18\x03 \x01(\v2\x1b.furrow.v1.ProducerPositionR\bprevious\x12.\n" +
 	"\bmessages\x18\x04 \x03(\v2\x12.furrow.v1.MessageR\bmessages\x12\x15\n" +
-	"\x06run_id\x18\x05 \x01(\x04R\x05runId\x127\n" +
+	"\x06run_id\x18\x05 \x01(\x04R\x05runId\x12\x1f\n" +
+	"\vclient_cell\x18n \x01(\tR\n" +
+	"clientCell\x127\n" +
 	"\x17follows_failure_timeout\x18\xa0\x01 \x01(\bR\x15followsFailureTimeout\"\xa9\x01\n" +
 	"\x15PublishStreamResponse\x12&\n" +
 	"\x05route\x18\x01 \x01(\v2\x10.furrow.v1.RouteR\x05route\x123\n" +
 	"\x15acknowledged_sequence\x18\x02 \x01(\x04R\x14acknowledgedSequence\x123\n" +
-	"\x06stored\x18\x03 \x01(\v2\x1b.furrow.v1.ProducerPositionR\x06stored\"\xcb\x03\n" +
+	"\x06stored\x18\x03 \x01(\v2\x1b.furrow.v1.ProducerPositionR\x06stored\"\xec\x03\n" +
 	"\x14ConsumeStreamRequest\x12,\n" +
 	"\x04task\x18\x01 \x01(\v2\x18.furrow.v1.TaskReferenceR\x04task\x12\x1a\n" +
 	"\bconsumer\x18\x02 \x01(\tR\bconsumer\x12!\n" +
@@ -2078,7 +2108,9 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\x14acknowledge_sequence\x18\x06 \x01(\x04R\x13acknowledgeSequence\x12!\n" +
 	"\fcursor_index\x18\a \x01(\x04R\vcursorIndex\x12%\n" +
 	"\x0ereceived_epoch\x18\b \x01(\x04R\rreceivedEpoch\x12.\n" +
-	"\x05scope\x18< \x01(\x0e2\x18.furrow.v1.ConsumerScopeR\x05scope\x127\n" +
+	"\x05scope\x18< \x01(\x0e2\x18.furrow.v1.ConsumerScopeR\x05scope\x12\x1f\n" +
+	"\vclient_cell\x18n \x01(\tR\n" +
+	"clientCell\x127\n" +
 	"\x17follows_failure_timeout\x18\xa0\x01 \x01(\bR\x15followsFailureTimeoutB\x11\n" +
 	"\x0f_after_sequence\"\x80\x03\n" +
 	"\x15ConsumeStreamResponse\x12&\n" +

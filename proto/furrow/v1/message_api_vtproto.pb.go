@@ -1271,6 +1271,18 @@ func (m *Route) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.HasCells {
+		i--
+		if m.HasCells {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.SpareAddress) > 0 {
 		i -= len(m.SpareAddress)
 		copy(dAtA[i:], m.SpareAddress)
@@ -1410,6 +1422,15 @@ func (m *PublishStreamRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0x80
+	}
+	if len(m.ClientCell) > 0 {
+		i -= len(m.ClientCell)
+		copy(dAtA[i:], m.ClientCell)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ClientCell)))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.RunId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunId))
@@ -1557,6 +1578,15 @@ func (m *ConsumeStreamRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0x80
+	}
+	if len(m.ClientCell) > 0 {
+		i -= len(m.ClientCell)
+		copy(dAtA[i:], m.ClientCell)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ClientCell)))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.Scope != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Scope))
@@ -2248,6 +2278,9 @@ func (m *Route) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HasCells {
+		n += 3
+	}
 	if m.FailureTimeoutMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailureTimeoutMs))
 	}
@@ -2307,6 +2340,10 @@ func (m *PublishStreamRequest) SizeVT() (n int) {
 	}
 	if m.RunId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RunId))
+	}
+	l = len(m.ClientCell)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.FollowsFailureTimeout {
 		n += 3
@@ -2370,6 +2407,10 @@ func (m *ConsumeStreamRequest) SizeVT() (n int) {
 	}
 	if m.Scope != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Scope))
+	}
+	l = len(m.ClientCell)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.FollowsFailureTimeout {
 		n += 3
@@ -5976,6 +6017,26 @@ func (m *Route) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SpareAddress = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasCells", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasCells = bool(v != 0)
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FailureTimeoutMs", wireType)
@@ -6363,6 +6424,38 @@ func (m *PublishStreamRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientCell", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClientCell = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FollowsFailureTimeout", wireType)
@@ -6779,6 +6872,38 @@ func (m *ConsumeStreamRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientCell", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClientCell = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FollowsFailureTimeout", wireType)

@@ -37,12 +37,12 @@ const (
 // requests that have waited too long. A requester that still needs one sends it again.
 type batcher struct {
 	local
-	group      *epaxos.Group
-	pusher     *pusher
-	flushAlarm *platform.Alarm
+	group                     *epaxos.Group
+	pusher                    *pusher
+	flushAlarm, deferralAlarm *platform.Alarm
 
-	failovers, others, reports requestQueue
-	inFlight                   []commandInFlight
+	failovers, others, reports, deferred requestQueue
+	inFlight                             []commandInFlight
 	// requestIDs holds the ids of all queued and proposed requests.
 	requestIDs map[uint64]bool
 	// pendingEpoch is the configuration epoch in which this node has a Reconfigure in flight, or 0.
@@ -59,6 +59,7 @@ type commandInFlight struct {
 func newBatcher(shared local, group *epaxos.Group, pusher *pusher) *batcher {
 	b := &batcher{local: shared, group: group, pusher: pusher, requestIDs: map[uint64]bool{}}
 	b.flushAlarm = platform.NewAlarm(shared.env.Clock, b.flushRequests)
+	b.deferralAlarm = platform.NewAlarm(shared.env.Clock, b.flushDeferred)
 	return b
 }
 
@@ -74,7 +75,9 @@ func (b *batcher) handleForward(from string, forward *controlpb.Forward, isConne
 		b.env.Logger.Warn("malformed control request", "from", from, "request_id", request.ID, "error", err)
 		return
 	}
-	b.enqueueRequest(newProposal(request))
+	forwarded := newProposal(request)
+	forwarded.isDeferred = forward.GetIsDeferred()
+	b.enqueueRequest(forwarded)
 	if isConnected && b.requestIDs[request.ID] || b.state.HasExecuted(request.ID) {
 		b.sendUrgent(from, &controlpb.Envelope{Body: &controlpb.Envelope_ForwardReply{ForwardReply: &controlpb.ForwardReply{RequestId: request.ID}}})
 	}
@@ -85,9 +88,13 @@ func (b *batcher) enqueueRequest(request proposal) {
 		return
 	}
 	queue := &b.others
-	if request.isFailover() {
+	switch {
+	case request.isDeferred:
+		queue = &b.deferred
+		b.deferralAlarm.FireWithin(b.env.Network.TimeScale().FailureTimeout())
+	case request.isFailover():
 		queue = &b.failovers
-	} else if request.isReport() {
+	case request.isReport():
 		queue = &b.reports
 	}
 	if queue.byteCount+request.byteCount <= maxQueueBytes {

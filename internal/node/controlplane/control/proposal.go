@@ -14,17 +14,19 @@ type proposal struct {
 	encoded *controlstatepb.Request
 	// byteCount is an upper bound of what the request adds to a command.
 	byteCount int
+	// isDeferred is set by ProposeDeferred.
+	isDeferred bool
 }
 
 func newProposal(request controlstate.Request) proposal {
 	const keyBytes, framingBytes = 10, 8
 	encoded, keys := request.Encode(), controlstate.ListConflictKeys(request)
-	return proposal{request, encoded, encoded.SizeVT() + keyBytes*(len(keys.Reads)+len(keys.Writes)) + framingBytes}
+	return proposal{Request: request, encoded: encoded, byteCount: encoded.SizeVT() + keyBytes*(len(keys.Reads)+len(keys.Writes)) + framingBytes}
 }
 
-// isFailover reports whether the request declares a node failed or moves a task.
+// isFailover reports whether the request declares a node failed or moves a task, and cannot wait.
 func (p proposal) isFailover() bool {
-	return slices.ContainsFunc(p.Operations, func(operation controlstate.Operation) bool {
+	return !p.isDeferred && slices.ContainsFunc(p.Operations, func(operation controlstate.Operation) bool {
 		assign, isAssign := operation.(controlstate.Assign)
 		_, isMarkDown := operation.(controlstate.MarkDown)
 		return isMarkDown || isAssign && assign.Epoch != 0

@@ -2,6 +2,7 @@ package controlstate
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -134,20 +135,25 @@ func (s *State) ListCellsByDistance(origin string) []string {
 }
 
 // NodesInCell returns the records whose GetCell is cell, whatever their status.
-func (s *State) NodesInCell(cell string) []*Node {
+func (s *State) NodesInCell(cell string) []*Node { return slices.Clip(s.groupNodesByCell()[cell]) }
+
+// ListCells returns the cells that have a node, sorted.
+func (s *State) ListCells() []string { return slices.Sorted(maps.Keys(s.groupNodesByCell())) }
+
+func (s *State) groupNodesByCell() map[string][]*Node {
 	if s.nodesByCell == nil {
 		s.nodesByCell = map[string][]*Node{}
 		for _, node := range s.Nodes() {
 			s.nodesByCell[node.GetCell()] = append(s.nodesByCell[node.GetCell()], node)
 		}
 	}
-	return slices.Clip(s.nodesByCell[cell])
+	return s.nodesByCell
 }
 
-// FindHome returns Pipeline.Home. It finds nothing without geography.
+// FindHome returns Pipeline.Home. It finds nothing without geography, or if that cell has no node any more.
 func (s *State) FindHome(id ident.PipelineID) (cell string, found bool) {
-	if pipeline, found := s.Pipeline(id); found && s.HasGeography() {
-		return pipeline.Home, pipeline.Home != ""
+	if pipeline, found := s.Pipeline(id); found && s.HasGeography() && pipeline.Home != "" && len(s.NodesInCell(pipeline.Home)) > 0 {
+		return pipeline.Home, true
 	}
 	return "", false
 }

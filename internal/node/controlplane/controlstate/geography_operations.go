@@ -22,6 +22,9 @@ func (o SetSurvey) apply(state *State) verdict {
 	} else {
 		state.surveys.put(o.Survey.Cell, decodeSurvey(o.Survey.encode()))
 	}
+	for _, node := range state.NodesInCell(o.Survey.Cell) { // Their distances are part of what listeners derive from the membership.
+		state.change.Nodes = append(state.change.Nodes, node.Member.Name)
+	}
 	return succeeded
 }
 

@@ -44,8 +44,8 @@ func listFirstVoters(state *controlstate.State, suspect string, count int) []str
 	return names[:min(count, len(names))]
 }
 
-// chooseObservers returns the observers of the named node, each in another zone where possible. The choice depends
-// only on the membership, so nodes that joined early collect no more subjects than others.
+// chooseObservers returns the observers of the named node, each in another zone where possible, and on a mesh near it. The choice
+// depends only on the membership, so nodes that joined early collect no more subjects than others.
 func chooseObservers(state *controlstate.State, name string) []ident.Member {
 	own, found := state.Node(name)
 	if !found {
@@ -55,7 +55,7 @@ func chooseObservers(state *controlstate.State, name string) []ident.Member {
 	// The node's own zone fails together with it, so it comes after every other zone.
 	zoneUseCounts := map[string]int{own.Zone: maxObserverCount}
 	var observers []ident.Member
-	for range maxObserverCount {
+	for index := range maxObserverCount {
 		var best *controlstate.Node
 		var bestUseCount int
 		var bestScore uint64
@@ -64,6 +64,9 @@ func chooseObservers(state *controlstate.State, name string) []ident.Member {
 				continue
 			}
 			useCount, score := zoneUseCounts[node.Zone], key.Score(node.Member.Name)
+			if state.HasGeography() {
+				useCount = rateObserverDistance(state.CountHops(own.GetCell(), node.GetCell()), index, useCount)
+			}
 			if best == nil || cmp.Or(cmp.Compare(useCount, bestUseCount), cmp.Compare(score, bestScore)) < 0 {
 				best, bestUseCount, bestScore = node, useCount, score
 			}
@@ -75,4 +78,17 @@ func chooseObservers(state *controlstate.State, name string) []ident.Member {
 		zoneUseCounts[best.Zone]++
 	}
 	return observers
+}
+
+// rateObserverDistance puts the last observer in its subject's cell, which still hears it when a backhaul link fails, and
+// the others in adjacent cells.
+func rateObserverDistance(hopCount, index, zoneUseCount int) int {
+	switch isLast := index == maxObserverCount-1; {
+	case hopCount > 0:
+		return zoneUseCount + 2*(hopCount-1)
+	case isLast:
+		return -1
+	default:
+		return 2 * controlstate.MaxHopCount
+	}
 }

@@ -42,7 +42,7 @@ func (p *Policy) RankFollowers(task ident.TaskID, current []ident.Member, isExcl
 	p.refreshMembership()
 	choice := followerChoice{policy: p, current: current, isExcluded: isExcluded}
 	if own, found := p.state.Node(p.env.Self.Name); found {
-		choice.zones = append(make([]string, 0, 1+followerCount), own.Zone)
+		choice.copies = append(make([]*controlstate.Node, 0, 1+followerCount), own)
 	}
 	record, found := p.state.Task(task)
 	if found {
@@ -69,14 +69,24 @@ func (p *Policy) RankFollowers(task ident.TaskID, current []ident.Member, isExcl
 	return choice.chosen
 }
 
-// IsConfinedToOneZone reports whether this node and all of followers are in one zone, although nodes of others are up.
+// IsConfinedToOneZone reports whether this node and all of followers are in one zone or one cell, although nodes of others are up.
 func (p *Policy) IsConfinedToOneZone(followers ...ident.Member) bool {
 	p.refreshMembership()
 	own, found := p.state.Node(p.env.Self.Name)
-	return found && p.hasSeveralZones && !slices.ContainsFunc(followers, func(follower ident.Member) bool {
-		node, found := p.state.Node(follower.Name)
-		return found && node.Zone != own.Zone
-	})
+	copies := append(make([]*controlstate.Node, 0, 1+followerCount), own)
+	for _, follower := range followers {
+		if node, found := p.state.Node(follower.Name); found {
+			copies = append(copies, node)
+		}
+	}
+	return found && p.areConfined(copies)
+}
+
+// areConfined is IsConfinedToOneZone for the records of this node, which comes first, and of others.
+func (p *Policy) areConfined(copies []*controlstate.Node) bool {
+	own := copies[0]
+	return p.hasSeveralZones && !slices.ContainsFunc(copies, func(node *controlstate.Node) bool { return node.Zone != own.Zone }) ||
+		p.hasSeveralCells && !slices.ContainsFunc(copies, func(node *controlstate.Node) bool { return !p.state.ShareCell(own, node) })
 }
 
 // followerChoice is the working state of one call of RankFollowers.
@@ -86,12 +96,25 @@ type followerChoice struct {
 	isExcluded func(ident.Member) bool
 
 	chosen []ident.Member
-	// zones holds the zones of the owner and of the chosen followers.
-	zones []string
+	// copies holds the records of the owner, if it has one, and of the chosen followers.
+	copies []*controlstate.Node
 }
 
 func (c *followerChoice) addNode(node *controlstate.Node) {
-	c.chosen, c.zones = append(c.chosen, node.Member), append(c.zones, node.Zone)
+	c.chosen, c.copies = append(c.chosen, node.Member), append(c.copies, node)
+}
+
+// wouldConfine reports whether node, as the last follower, would put all three copies in one zone or one cell.
+func (c *followerChoice) wouldConfine(node *controlstate.Node) bool {
+	return len(c.copies) == followerCount && c.policy.areConfined(append(c.copies, node))
+}
+
+// hasZoneConflict is wouldConfine on a mesh. A flat network has a third zone at no cost.
+func (c *followerChoice) hasZoneConflict(node *controlstate.Node) bool {
+	if c.policy.state.HasGeography() {
+		return c.wouldConfine(node)
+	}
+	return slices.ContainsFunc(c.copies, func(other *controlstate.Node) bool { return other.Zone == node.Zone })
 }
 
 func (c *followerChoice) isUsable(node *controlstate.Node) bool {
@@ -106,13 +129,13 @@ func (c *followerChoice) isSuspectedNewcomer(node *controlstate.Node) bool {
 	return c.policy.detector.Health(node.Member.Name) == detector.Suspected && !slices.Contains(c.current, node.Member)
 }
 
-// addPreferred adds the named node unless it is unusable or draining, or would put all three copies in one zone.
+// addPreferred adds the named node unless it is unusable or draining, or would confine the copies.
 func (c *followerChoice) addPreferred(name string) (isAdded bool) {
 	node, found := c.policy.state.Node(name)
 	if len(c.chosen) == followerCount || !found || node.Status != controlstate.NodeUp || !c.isUsable(node) || c.isSuspectedNewcomer(node) {
 		return false
 	}
-	if c.policy.hasSeveralZones && len(c.zones) == followerCount && c.zones[0] == node.Zone && c.zones[1] == node.Zone {
+	if c.wouldConfine(node) {
 		return false
 	}
 	c.addNode(node)
@@ -141,21 +164,29 @@ func (c *followerChoice) locateConsumer(id ident.TaskID) string {
 	case !found:
 		return ""
 	case !c.policy.state.IsLive(consumer.Owner) || c.policy.detector.Health(consumer.Owner.Name) == detector.Failed:
+		if consumer.SecondStandby != "" && c.policy.detector.Health(consumer.Standby) == detector.Failed {
+			return consumer.SecondStandby
+		}
 		return consumer.Standby
 	default:
 		return consumer.Owner.Name
 	}
 }
 
-// findSubstitute returns the least loaded of a sample of the remaining nodes, or nil. A log is stalled during a
+// findSubstitute returns the least loaded of a sample of the nearest remaining nodes, or nil. A log is stalled during a
 // replacement, so an existing session matters then. For a new log it would only attract replicas to the nodes through
 // which others joined.
 func (c *followerChoice) findSubstitute(task ident.TaskID, isReplacement bool) *controlstate.Node {
 	env, state := c.policy.env, c.policy.state
-	key, nodes := rendezvous.Key(task), state.Nodes()
+	key, origin, conflictFreeCount := rendezvous.Key(task), "", 0
+	if own, found := state.Node(env.Self.Name); found && state.HasGeography() {
+		origin = own.GetCell()
+	}
 	var best cheapest
-	for offset, conflictFreeCount := 0, 0; offset < len(nodes) && conflictFreeCount < substituteSampleSize; offset++ {
-		node := nodes[permuteIndex(key, offset, len(nodes))]
+	for node := range shuffleNearbyNodes(state, origin, key) {
+		if conflictFreeCount == substituteSampleSize {
+			break
+		}
 		if !c.isUsable(node) {
 			continue
 		}
@@ -163,7 +194,7 @@ func (c *followerChoice) findSubstitute(task ident.TaskID, isReplacement bool) *
 		cost := costIf(node.Status == controlstate.NodeDraining, costFollowerDraining) +
 			costIf(node.Status == controlstate.NodeDegraded, costFollowerDegraded) +
 			costIf(c.isSuspectedNewcomer(node), costFollowerSuspected) +
-			costIf(slices.Contains(c.zones, node.Zone), costFollowerSameZone) +
+			costIf(c.hasZoneConflict(node), costFollowerSameZone) +
 			costIf(isNewcomer && isReplacement && !env.Network.HasSession(name), costFollowerWithoutSession)
 		if cost == 0 {
 			conflictFreeCount++
@@ -175,7 +206,7 @@ func (c *followerChoice) findSubstitute(task ident.TaskID, isReplacement bool) *
 		case isOverloaded(state, name):
 			cost += sumRoleLoads(state, name) / OverloadFactor // A smaller gain is not worth a repair.
 		}
-		best.offer(node, cost, key.Score(name))
+		best.offer(node, cost+rateDistance(state, origin, node), key.Score(name))
 	}
 	return best.node
 }
@@ -186,17 +217,19 @@ func isOverloaded(state *controlstate.State, name string) bool {
 	if load <= minOverload {
 		return false
 	}
-	nodes, key := state.Nodes(), rendezvous.NewKey("load", name)
-	sampleCount, sampleLoad := 0, 0
-	for offset := range min(len(nodes), meanLoadSampleSize) {
-		if node := nodes[permuteIndex(key, offset, len(nodes))]; node.Status == controlstate.NodeUp {
-			sampleCount++
+	visitedCount, sampleCount, sampleLoad := 0, 0, 0
+	for node := range shuffleNodes(state.Nodes(), rendezvous.NewKey("load", name)) {
+		if node.Status == controlstate.NodeUp {
 			sampleLoad += sumRoleLoads(state, node.Member.Name)
+			sampleCount++
+		}
+		if visitedCount++; visitedCount == meanLoadSampleSize {
+			break
 		}
 	}
 	return load*sampleCount > OverloadFactor*sampleLoad
 }
 
 func sumRoleLoads(state *controlstate.State, name string) int {
-	return sumLoads(state.TasksOwnedBy(name)) + sumLoads(state.TasksWithStandby(name)) + sumLoads(state.TasksWithSecondStandby(name))
+	return SumLoads(state.TasksOwnedBy(name)) + SumLoads(state.TasksWithStandby(name)) + SumLoads(state.TasksWithSecondStandby(name))
 }

@@ -91,15 +91,17 @@ func (p *Planner) ChooseLessLoadedOwner(task *controlstate.Task, maxLoad int) *c
 	return p.ChooseEquallySpreadOwner(task, func(name string) bool { return p.getCondition(name) == Stable && p.GetOwnedLoad(name) <= maxLoad })
 }
 
-// ChooseEquallySpreadOwner returns another allowed node on which task would be spread at least as well as now, or nil.
-// That is a complete replica if its state is large. The task's owner must have a record.
+// ChooseEquallySpreadOwner returns another allowed node on which task would be spread at least as well as now, and be
+// no farther from its home, or nil. That is a complete replica if its state is large. The task's owner must have a record.
 func (p *Planner) ChooseEquallySpreadOwner(task *controlstate.Task, isAllowed func(name string) bool) *controlstate.Node {
 	owner, _ := p.state.Node(task.Owner.Name)
 	rateConflict := p.newOwnerConflictRater(task)
-	currentConflict := rateConflict(owner)
-	return p.runSearch(p.newOwnerSearch(task, func(node *controlstate.Node) bool {
+	currentConflict, currentDistance := rateConflict(owner), rateDistance(p.state, p.findHome(task), owner)
+	choice := p.newOwnerSearch(task, func(node *controlstate.Node) bool {
 		return node != owner && isAllowed(node.Member.Name) && rateConflict(node) <= currentConflict && !p.NeedsLargeCopy(task, node.Member.Name)
-	}))
+	})
+	choice.restrict(func(result rating) bool { return result.distance <= currentDistance })
+	return p.runSearch(choice)
 }
 
 // GetOwnedLoad returns the total load of the tasks of the named node, planned ones included.
@@ -108,9 +110,9 @@ func (p *Planner) GetOwnedLoad(name string) int { return p.getLoad(name).owned }
 // GetStandbyLoad returns the total load of the tasks whose standby is the named node, planned ones included.
 func (p *Planner) GetStandbyLoad(name string) int { return p.getLoad(name).standby }
 
-// ComputeMeanLoad returns the mean of GetOwnedLoad over the nodes that are eligible for task.
+// ComputeMeanLoad returns the mean of GetOwnedLoad over a sample of the nodes that are eligible for task.
 func (p *Planner) ComputeMeanLoad(task *controlstate.Task) float64 {
-	nodes, sum := p.listEligibleNodes(FindStage(p.state, task.ID)), 0
+	nodes, sum := p.sampleEligibleNodes(FindStage(p.state, task.ID)), 0
 	for _, node := range nodes {
 		sum += p.GetOwnedLoad(node.Member.Name)
 	}
@@ -149,19 +151,19 @@ func (p *Planner) hasFleetRestarted(task *controlstate.Task) bool {
 }
 
 func (p *Planner) newOwnerSearch(task *controlstate.Task, isAllowed func(*controlstate.Node) bool) search {
-	stage, rateConflict := FindStage(p.state, task.ID), p.newOwnerConflictRater(task)
-	return search{task: task, role: "owner", rateNode: func(node *controlstate.Node) (rating, bool) {
+	stage, home, rateConflict := FindStage(p.state, task.ID), p.findHome(task), p.newOwnerConflictRater(task)
+	return search{task: task, role: "owner", origin: home, rateNode: func(node *controlstate.Node) (rating, bool) {
 		if !isAllowed(node) || !p.hasCapacity(node, task, stage) {
 			return rating{}, false
 		}
 		load := p.getLoad(node.Member.Name)
 		conflict := rateConflict(node) + costIf(!p.hasMemoryBesideStandbys(node, task, stage), costOwnerNoMemory)
-		return rating{conflict, load.owned + (load.standby+load.secondStandby)/standbyLoadDivisor}, true
+		return rating{conflict, rateDistance(p.state, home, node), load.owned + (load.standby+load.secondStandby)/standbyLoadDivisor}, true
 	}}
 }
 
 // newOwnerConflictRater returns the conflict cost of making a node the owner of task. The owner holds a replica of
-// each producer's log and each consumer's owner one of this log, so all of them belong in different zones.
+// each producer's log and each consumer's owner one of this log, so on a flat network all of them belong in different zones.
 func (p *Planner) newOwnerConflictRater(task *controlstate.Task) func(*controlstate.Node) int {
 	var zones []string
 	for _, id := range p.listProducers(task.ID) {
@@ -169,6 +171,9 @@ func (p *Planner) newOwnerConflictRater(task *controlstate.Task) func(*controlst
 	}
 	for _, id := range listConsumers(p.state, task.ID) {
 		zones = append(zones, p.listZones(p.Task(id).Owner.Name)...)
+	}
+	if p.state.HasGeography() {
+		zones = nil
 	}
 	ownerCounts := p.getOwnerCounts(task.ID.Pipeline())
 	return func(node *controlstate.Node) int {

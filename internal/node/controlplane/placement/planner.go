@@ -188,7 +188,8 @@ func getVoterLoad(state *controlstate.State, name string) int {
 	return costIf(isVoter, len(state.Nodes())/nodesPerTask*controlstate.MinLoad)
 }
 
-func sumLoads(tasks []*controlstate.Task) (sum int) {
+// SumLoads returns the total Load of tasks.
+func SumLoads(tasks []*controlstate.Task) (sum int) {
 	for _, task := range tasks {
 		sum += task.Load()
 	}
@@ -198,7 +199,7 @@ func sumLoads(tasks []*controlstate.Task) (sum int) {
 func (p *Planner) getLoad(name string) *nodeLoad {
 	load := p.loads[name]
 	if load == nil {
-		load = &nodeLoad{owned: getVoterLoad(p.state, name), secondStandby: sumLoads(p.state.TasksWithSecondStandby(name))}
+		load = &nodeLoad{owned: getVoterLoad(p.state, name), secondStandby: SumLoads(p.state.TasksWithSecondStandby(name))}
 		if node, found := p.state.Node(name); found {
 			load.member = node.Member
 		}
@@ -244,10 +245,16 @@ func (p *Planner) listProducers(task ident.TaskID) []ident.TaskID {
 	return selectNeighbors(p.state.UpstreamTasks(task), task)
 }
 
-func (p *Planner) listEligibleNodes(stage *furrowv1.StageSpec) []*controlstate.Node {
+// sampleEligibleNodes returns the same nodes while the membership stays, and all of them in a small fleet.
+func (p *Planner) sampleEligibleNodes(stage *furrowv1.StageSpec) []*controlstate.Node {
+	const maxCount = 96
 	nodes, found := p.eligibleNodes[stage]
 	if !found {
-		nodes = slices.DeleteFunc(slices.Clone(p.state.Nodes()), func(node *controlstate.Node) bool { return !isEligible(node, stage) })
+		for node := range shuffleEligibleNodes(p.state.Nodes(), stage, 0) {
+			if nodes = append(nodes, node); len(nodes) == maxCount {
+				break
+			}
+		}
 		p.eligibleNodes[stage] = nodes
 	}
 	return nodes

@@ -3,10 +3,13 @@
 // A Planner chooses the owners and standbys that the scheduler proposes; it is a pure function of the control state.
 // A Policy chooses the followers and witnesses of this node's own logs; it needs no quorum and tolerates a stale view.
 //
-// Both spread the copies of a task over three zones, and otherwise prefer the nodes whose radios carry the least.
+// On a flat network both spread the copies of a task over three zones. On a mesh they keep two in the pipeline's home, and one in
+// an adjacent cell. Otherwise they prefer the nodes whose radios carry the least.
 package placement
 
 import (
+	"slices"
+
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/detector"
@@ -33,6 +36,7 @@ type Policy struct {
 	// The remaining fields are derived from the membership on first use after it has changed.
 	isMembershipChanged bool
 	hasSeveralZones     bool
+	hasSeveralCells     bool
 	witnesses           []ident.Member
 	// witnessCandidateCount is the number of candidates when the witnesses were chosen.
 	witnessCandidateCount int
@@ -54,6 +58,7 @@ func (p *Policy) refreshMembership() {
 	p.isMembershipChanged = false
 	upNodes := ListUpNodes(p.state)
 	p.hasSeveralZones = spansSeveralZones(upNodes)
+	p.hasSeveralCells = p.state.HasGeography() && slices.ContainsFunc(upNodes, func(node *controlstate.Node) bool { return !p.state.ShareCell(upNodes[0], node) })
 	if candidates := addDegradedCandidates(p.state, upNodes); p.needsNewWitnesses(candidates) {
 		p.witnesses, p.witnessCandidateCount = chooseWitnesses(p.state, candidates, p.env.Self.Name), len(candidates)
 	}

@@ -14,6 +14,8 @@ const (
 	costStandbyIsConsumer       = 30 * controlstate.MinLoad
 	costStandbyOwnerZone        = 200 * controlstate.MinLoad
 	costStandbyNoCapacity       = 400 * controlstate.MinLoad
+	// costStandbyOwnerCell outweighs the hops to any usual cell.
+	costStandbyOwnerCell = costStandbyNoCapacity - controlstate.MinLoad
 	// costStandbyPerCopy spreads the repairs after one failure, which the emptiest node would otherwise receive alone.
 	costStandbyPerCopy = 6 * controlstate.MinLoad
 	// sameOwnerLoadFactor weighs the tasks that a standby would take over in the same failover, which compete for its link.
@@ -27,11 +29,23 @@ const newTaskSampleDivisor = 6
 // ChooseStandby returns the name of the best standby for task, or "" if only its owner is eligible. The task's
 // planned owner must have a record.
 func (p *Planner) ChooseStandby(task *controlstate.Task) string {
-	return p.ChooseStandbyAmong(task, "", func(string) bool { return true })
+	return getName(p.runSearch(p.newStandbySearch(task, "", false, allowAll)))
 }
 
-// ChooseStandbyAmong is ChooseStandby among the allowed nodes. partner is the task's other standby, or "".
-func (p *Planner) ChooseStandbyAmong(task *controlstate.Task, partner string, isAllowed func(name string) bool) string {
+func allowAll(string) bool { return true }
+
+// ChooseOtherStandby is ChooseStandby among the allowed nodes that are no farther away than the present standby.
+func (p *Planner) ChooseOtherStandby(task *controlstate.Task, isAllowed func(name string) bool) string {
+	choice := p.newStandbySearch(task, task.SecondStandby, false, isAllowed)
+	if standby, found := p.state.Node(task.Standby); found {
+		current, _ := choice.rateNode(standby)
+		choice.restrict(func(result rating) bool { return result.distance <= current.distance })
+	}
+	return getName(p.runSearch(choice))
+}
+
+// newStandbySearch describes the choice of the first or the second standby. partner is the other one, or "".
+func (p *Planner) newStandbySearch(task *controlstate.Task, partner string, isSecond bool, isAllowed func(name string) bool) search {
 	owner, _ := p.state.Node(task.Owner.Name)
 	stage, ownerCounts := FindStage(p.state, task.ID), p.getOwnerCounts(task.ID.Pipeline())
 	sameOwnerLoads := p.getStandbyLoads(owner.Member.Name)
@@ -39,28 +53,42 @@ func (p *Planner) ChooseStandbyAmong(task *controlstate.Task, partner string, is
 	if consumers := listConsumers(p.state, task.ID); len(consumers) > 0 {
 		consumer = p.Task(consumers[0]).Owner.Name
 	}
-	otherZones := p.listZones(consumer, partner)
-
-	rateNode := func(node *controlstate.Node) (rating, bool) {
-		name := node.Member.Name
+	choice, rateSite := p.newStandbySiteRater(task, owner, consumer, partner, isSecond)
+	choice.rateNode = func(node *controlstate.Node) (rating, bool) {
+		name, result := node.Member.Name, rateSite(node)
 		load := p.getLoad(name)
-		return rating{
-			conflict: costIf(!p.hasStandbyCapacity(node, task, stage), costStandbyNoCapacity) +
-				costIf(node.Zone == owner.Zone, costStandbyOwnerZone) +
-				costIf(name == consumer, costStandbyIsConsumer) +
-				costIf(slices.Contains(otherZones, node.Zone), costStandbyFollowerZone) +
-				costIf(ownerCounts[name] > 0, costStandbyOwnsPipelineTask),
-			load: load.owned + load.standby + load.secondStandby + sameOwnerLoadFactor*sameOwnerLoads[name] + load.newStandbyCount*costStandbyPerCopy,
-		}, node != owner && name != partner && isAllowed(name)
+		result.conflict += costIf(!p.hasStandbyCapacity(node, task, stage), costStandbyNoCapacity) +
+			costIf(name == consumer, costStandbyIsConsumer) + costIf(ownerCounts[name] > 0, costStandbyOwnsPipelineTask)
+		result.load = load.owned + load.standby + load.secondStandby + sameOwnerLoadFactor*sameOwnerLoads[name] + load.newStandbyCount*costStandbyPerCopy
+		return result, node != owner && name != partner && isAllowed(name)
 	}
-	choice := search{task: task, role: "standby", rateNode: rateNode}
 	if recorded, _ := p.state.Task(task.ID); recorded.Owner.IsZero() {
-		choice.sampleSize = min(sampleSize, max(2, len(p.listEligibleNodes(stage))/newTaskSampleDivisor))
+		choice.maxSampleSize = max(2, len(p.sampleEligibleNodes(stage))/newTaskSampleDivisor)
 	}
-	if node := p.runSearch(choice); node != nil {
-		return node.Member.Name
+	return choice
+}
+
+// newStandbySiteRater returns a search without rateNode, and the costs of a standby that depend on its zone and cell.
+func (p *Planner) newStandbySiteRater(
+	task *controlstate.Task, owner *controlstate.Node, consumer, partner string, isSecond bool,
+) (search, func(*controlstate.Node) rating) {
+	choice, home := search{task: task, role: "standby"}, p.findHome(task)
+	if home == "" {
+		otherZones := p.listZones(consumer, partner)
+		return choice, func(node *controlstate.Node) rating {
+			return rating{conflict: costIf(node.Zone == owner.Zone, costStandbyOwnerZone) + costIf(slices.Contains(otherZones, node.Zone), costStandbyFollowerZone)}
+		}
 	}
-	return ""
+	if first, found := p.state.Node(partner); isSecond && found && !p.state.CanFailTogether(owner, first) {
+		choice.origin = p.findSecondStandbyCell(home, owner)
+		return choice, func(node *controlstate.Node) rating {
+			return rating{distance: rateDistance(p.state, choice.origin, node)}
+		}
+	}
+	choice.origin = owner.GetCell()
+	return choice, func(node *controlstate.Node) rating {
+		return rating{conflict: costIf(p.state.CanFailTogether(owner, node), costStandbyOwnerCell), distance: p.rateStandbyDistance(home, owner, node)}
+	}
 }
 
 func (p *Planner) hasStandbyCapacity(node *controlstate.Node, task *controlstate.Task, stage *furrowv1.StageSpec) bool {
@@ -76,7 +104,7 @@ const (
 	StandbyIneligible StandbyGrade = iota
 	// StandbyFull is the grade of a node without the capacity for the task.
 	StandbyFull
-	// StandbySameZone is the grade of a node that fails together with the owner's zone.
+	// StandbySameZone is the grade of a node that fails together with the owner's zone or cell.
 	StandbySameZone
 	// StandbyIndependent is the highest grade.
 	StandbyIndependent
@@ -85,13 +113,14 @@ const (
 // GradeStandby returns the grade of the named node as the standby of task.
 func (p *Planner) GradeStandby(task *controlstate.Task, name string) StandbyGrade {
 	node, found := p.state.Node(name)
+	owner, hasOwner := p.state.Node(task.Owner.Name)
 	stage := FindStage(p.state, task.ID)
 	switch {
 	case !found || name == task.Owner.Name || !isEligible(node, stage):
 		return StandbyIneligible
 	case !p.hasStandbyCapacity(node, task, stage):
 		return StandbyFull
-	case slices.Contains(p.listZones(task.Owner.Name), node.Zone) && spansSeveralZones(p.state.Nodes()):
+	case hasOwner && p.state.CanFailTogether(owner, node) && spansSeveralZones(p.state.Nodes()):
 		return StandbySameZone
 	default:
 		return StandbyIndependent

@@ -18,18 +18,31 @@ func (p *Planner) ChooseStandbys(recorded *controlstate.Task, isLost func(name s
 		holders = slices.Insert(holders, 0, recorded.Standby) // It may be hot.
 	}
 	holders = slices.DeleteFunc(holders, func(name string) bool { return isLost(name) || p.GradeStandby(task, name) == StandbyIneligible })
+	isRelocation := p.state.HasGeography() && task.Owner != recorded.Owner && p.hasWorkingOwner(recorded)
+	if isRelocation && p.GradeStandby(task, recorded.Owner.Name) == StandbyIndependent {
+		holders = append(holders, recorded.Owner.Name)
+	}
 
 	var chosen Standbys
 	if isMoving && len(holders) > 0 && holders[0] == recorded.Standby && p.GradeStandby(task, recorded.Standby) >= StandbySameZone {
 		chosen.First = recorded.Standby
 	} else {
-		chosen.First = p.chooseFirstStandby(task, holders)
+		chosen.First = p.chooseFirstStandby(task, p.dropDistantHolders(task, holders, isRelocation, "", false))
 	}
 	if chosen.First != "" && p.NeedsSecondStandby(task) {
 		holders = slices.DeleteFunc(holders, func(name string) bool { return name == chosen.First })
-		chosen.Second = p.chooseSecondStandby(task, chosen.First, holders, task.Owner != recorded.Owner)
+		holders = p.dropDistantHolders(task, holders, isRelocation, chosen.First, true)
+		chosen.Second = p.chooseSecondStandby(task, chosen.First, holders, task.Owner != recorded.Owner && !p.state.HasGeography())
 	}
 	return chosen
+}
+
+// dropDistantHolders lets a planned move take the standbys of small state along. A failover keeps them, and saves the copies.
+func (p *Planner) dropDistantHolders(task *controlstate.Task, holders []string, isRelocation bool, partner string, isSecond bool) []string {
+	if !isRelocation || task.GetRecovery().HasLargeState {
+		return holders
+	}
+	return slices.DeleteFunc(slices.Clone(holders), func(name string) bool { return p.findNearerStandby(task, name, partner, isSecond, allowAll) != "" })
 }
 
 // NeedsSecondStandby is false if the second follower of task should be its consumer's owner, which saves a copy of each
@@ -54,12 +67,12 @@ func (p *Planner) chooseFirstStandby(task *controlstate.Task, holders []string) 
 	return best
 }
 
-// chooseSecondStandby returns the first of holders. Small state is worth a copy to another zone than the new owner's.
-func (p *Planner) chooseSecondStandby(task *controlstate.Task, first string, holders []string, hasNewOwner bool) string {
+// chooseSecondStandby returns the first of holders. If avoidsOwnerZone, small state is worth a copy to another zone.
+func (p *Planner) chooseSecondStandby(task *controlstate.Task, first string, holders []string, avoidsOwnerZone bool) string {
 	for _, name := range holders {
-		if !hasNewOwner || task.GetRecovery().HasLargeState || p.GradeStandby(task, name) != StandbySameZone {
+		if !avoidsOwnerZone || task.GetRecovery().HasLargeState || p.GradeStandby(task, name) != StandbySameZone {
 			return name
 		}
 	}
-	return p.ChooseStandbyAmong(task, first, func(string) bool { return true })
+	return getName(p.runSearch(p.newStandbySearch(task, first, true, allowAll)))
 }

@@ -30,6 +30,8 @@ type move struct {
 	// Every move ends if the task's code fails to start on the target.
 	deadline   time.Duration
 	isOptional bool
+	// isRequested means that an operator has asked for the move.
+	isRequested bool
 }
 
 // mover performs a move as a failover to the standby: it makes the target the standby, waits until that is ready, and
@@ -37,6 +39,8 @@ type move struct {
 type mover struct {
 	*view
 	checkStandby StandbyCheck
+	// isDeferred selects ProposeDeferred instead of Submit.
+	isDeferred bool
 }
 
 func (m *mover) startMove(planned move, done func(error)) {
@@ -53,7 +57,7 @@ func (m *mover) startMove(planned move, done func(error)) {
 		}
 		standbys.First = planned.target
 		change := newSetStandby(task, standbys)
-		change.MoveID = max(1, m.env.Random.Uint32())
+		change.MoveID = drawMoveID(m.env, planned.isRequested)
 		m.submitOperation(change, func(err error) {
 			if err != nil {
 				done(err)
@@ -124,12 +128,17 @@ func (m *mover) validateMove(planned move) (*controlstate.Task, *controlstate.No
 }
 
 func (m *mover) submitOperation(operation controlstate.Operation, done func(error)) {
-	m.control.Submit(0, []controlstate.Operation{operation}, proposalTimeout, func(results []error, err error) {
+	finish := func(results []error, err error) {
 		if err == nil {
 			err = results[0]
 		}
 		done(err)
-	})
+	}
+	if operations := []controlstate.Operation{operation}; m.isDeferred {
+		m.control.ProposeDeferred(operations, m.env.Network.TimeScale().ScaleInterval(proposalTimeout), finish)
+	} else {
+		m.control.Submit(0, operations, proposalTimeout, finish)
+	}
 }
 
 // isTargetAtFault reports whether planned has ended with err because its target did not become ready.

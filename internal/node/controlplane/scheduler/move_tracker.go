@@ -41,3 +41,18 @@ func (t *moveTracker) recordChange(id ident.TaskID) {
 
 // mayBeMoving reports whether a move to the standby of a task may be in progress.
 func (t *moveTracker) mayBeMoving(id ident.TaskID) bool { return t.clock.Now() < t.moves[id].deadline }
+
+// requestedMoveBit marks the id of a move that an operator has asked for.
+const requestedMoveBit = 1 << 31
+
+func drawMoveID(env platform.Env, isRequested bool) uint32 {
+	id := max(1, env.Random.Uint32()&^requestedMoveBit)
+	if isRequested {
+		id |= requestedMoveBit
+	}
+	return id
+}
+
+func (t *moveTracker) mayBeMovingOnRequest(id ident.TaskID) bool {
+	return t.mayBeMoving(id) && t.moves[id].id&requestedMoveBit != 0
+}

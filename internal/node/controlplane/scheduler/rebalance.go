@@ -127,12 +127,12 @@ func (r *rebalancer) startBalancing(planner *placement.Planner, nodes []*control
 // startShedding replaces overloaded standbys, and moves tasks from overloaded owners.
 func (r *rebalancer) startShedding(planner *placement.Planner, nodes []*controlstate.Node) {
 	shedding := newSheddingPlan(planner, r.shedRoles)
-	for _, source := range selectMostLoaded(nodes, planner.GetOwnedLoad) {
+	for _, source := range selectMostLoaded(nodes, r.state.TasksOwnedBy, planner.GetOwnedLoad) {
 		name := source.Member.Name
 		hasPenalty := func(task *controlstate.Task) bool { return r.sheddingRetryTimes[task.ID] != 0 }
 		shedding.shedIfOverloaded(nodeRole{node: name}, slices.DeleteFunc(r.selectMovable(r.state.TasksOwnedBy(name)), hasPenalty))
 	}
-	for _, source := range selectMostLoaded(nodes, planner.GetStandbyLoad) {
+	for _, source := range selectMostLoaded(nodes, r.state.TasksWithStandby, planner.GetStandbyLoad) {
 		name := source.Member.Name
 		shedding.shedIfOverloaded(nodeRole{node: name, isStandby: true}, r.selectMovable(r.state.TasksWithStandby(name)))
 	}
@@ -172,15 +172,29 @@ func (r *rebalancer) reviewShedTasks() {
 	}
 }
 
-func selectMostLoaded(nodes []*controlstate.Node, getLoad func(name string) int) []*controlstate.Node {
-	return slices.SortedStableFunc(slices.Values(nodes), func(a, b *controlstate.Node) int {
-		return getLoad(b.Member.Name) - getLoad(a.Member.Name)
-	})[:min(len(nodes), maxSourceCount/2)]
+// selectMostLoaded preselects by the recorded tasks, because the planned load of a node costs much more to compute.
+func selectMostLoaded(nodes []*controlstate.Node, listTasks func(name string) []*controlstate.Task, getLoad func(name string) int) []*controlstate.Node {
+	preselected := selectHighest(nodes, 2*maxSourceCount, func(name string) int { return placement.SumLoads(listTasks(name)) })
+	return selectHighest(preselected, maxSourceCount/2, getLoad)
+}
+
+// selectHighest returns the count nodes with the highest loads, in descending order. It calls getLoad once for each node.
+func selectHighest(nodes []*controlstate.Node, count int, getLoad func(name string) int) []*controlstate.Node {
+	var selected []*controlstate.Node
+	var negatedLoads []int
+	for _, node := range nodes {
+		negatedLoad := -getLoad(node.Member.Name)
+		if index, _ := slices.BinarySearch(negatedLoads, negatedLoad+1); index < count {
+			length := min(len(selected), count-1)
+			selected, negatedLoads = slices.Insert(selected[:length], index, node), slices.Insert(negatedLoads[:length], index, negatedLoad)
+		}
+	}
+	return selected
 }
 
 // chooseSources returns the most loaded nodes, and then others in turn: the most loaded may have nothing to give away.
 func (r *rebalancer) chooseSources(planner *placement.Planner, nodes []*controlstate.Node) []*controlstate.Node {
-	sources := selectMostLoaded(nodes, planner.GetOwnedLoad)
+	sources := selectMostLoaded(nodes, r.state.TasksOwnedBy, planner.GetOwnedLoad)
 	for range min(len(nodes), maxSourceCount/2) {
 		r.nextSourceIndex = (r.nextSourceIndex + 1) % len(nodes)
 		if next := nodes[r.nextSourceIndex]; !slices.Contains(sources, next) {
@@ -192,10 +206,14 @@ func (r *rebalancer) chooseSources(planner *placement.Planner, nodes []*controls
 
 func (r *rebalancer) selectMovable(tasks []*controlstate.Task) []*controlstate.Task {
 	return slices.DeleteFunc(slices.Clone(tasks), func(task *controlstate.Task) bool {
-		recovery := task.GetRecovery()
-		hasCostlyStandby := placement.FindStage(r.state, task.ID).GetStandby() || recovery.HasLargeState && recovery.NeedsHotStandby
-		return hasCostlyStandby && r.history.hasChangeWithin(startedStandbyQuietWindow) || placement.HasLostMostWitnesses(r.state, task)
+		return hasCostlyStandby(r.state, task) && r.history.hasChangeWithin(startedStandbyQuietWindow) || placement.HasLostMostWitnesses(r.state, task)
 	})
+}
+
+// hasCostlyStandby reports whether a new standby of task needs a start of its code, or a long replay.
+func hasCostlyStandby(state *controlstate.State, task *controlstate.Task) bool {
+	recovery := task.GetRecovery()
+	return placement.FindStage(state, task.ID).GetStandby() || recovery.HasLargeState && recovery.NeedsHotStandby
 }
 
 // drawCandidates returns a random range of those tasks of source that have no penalty, and that no operator is moving.

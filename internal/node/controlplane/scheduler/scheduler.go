@@ -30,6 +30,7 @@ type Control interface {
 	IsVoter() bool
 	Propose(requestID uint64, operations []controlstate.Operation, timeout time.Duration, done func(results []error, err error))
 	Submit(requestID uint64, operations []controlstate.Operation, timeout time.Duration, done func(results []error, err error))
+	ProposeDeferred(operations []controlstate.Operation, timeout time.Duration, done func(results []error, err error))
 	CheckQuorum(done func(hasQuorum bool))
 	Reconfigure(voters []ident.Member)
 }
@@ -49,6 +50,7 @@ type Scheduler struct {
 	proposer  *proposer
 	mover     *mover
 	relocator *relocator
+	homer     *homer
 	sweeper   *sweeper
 	voters    *voterKeeper
 	successor *successor
@@ -67,6 +69,7 @@ func New(env platform.Env, control Control, detector Detector, checkStandby Stan
 	s := &Scheduler{view: shared, proposer: newProposer(shared)}
 	s.mover = &mover{view: shared, checkStandby: checkStandby}
 	s.relocator = &relocator{view: shared, mover: s.mover, searches: map[ident.TaskID]*relocation{}}
+	s.homer = newHomer(shared, &mover{view: shared, checkStandby: checkStandby, isDeferred: true})
 	s.sweeper = newSweeper(shared, s.proposer, s.mover)
 	s.voters = newVoterKeeper(shared, s.proposer)
 	s.dueNodes = newDelayQueue(env.Clock, func(names []string) {
@@ -126,7 +129,7 @@ func (s *Scheduler) ExplainMissingTarget(task *controlstate.Task) string {
 // Move migrates a task to the named node, and calls done when the assignment has committed or failed. It first
 // waits for that node to prepare, up to readinessTimeout and at most for maxReadinessTimeout.
 func (s *Scheduler) Move(task ident.TaskID, node string, readinessTimeout time.Duration, done func(error)) {
-	requested := move{task: task, target: node, deadline: s.view.env.Clock.Now() + min(readinessTimeout, maxReadinessTimeout)}
+	requested := move{task: task, target: node, isRequested: true, deadline: s.view.env.Clock.Now() + min(readinessTimeout, maxReadinessTimeout)}
 	s.view.env.Clock.AfterFunc(0, func() { s.mover.startMove(requested, done) })
 }
 
@@ -163,6 +166,7 @@ func (s *Scheduler) handleChange(change controlstate.Change) {
 		s.view.history.recordChange(name)
 	}
 	for _, id := range change.Tasks {
+		s.homer.recordChange(id)
 		s.view.moves.recordChange(id)
 		s.relocator.recordChange(id)
 	}

@@ -88,7 +88,7 @@ func (p *sheddingPlan) planStandby(task *controlstate.Task, isAllowed func(name 
 	if task.GetRecovery().HasLargeState {
 		return "" // The copy would cost more than the standby's role does in minutes.
 	}
-	if target = p.planner.ChooseStandbyAmong(task, task.SecondStandby, isAllowed); !p.planner.CanKeepStandby(task, target) {
+	if target = p.planner.ChooseOtherStandby(task, isAllowed); !p.planner.CanKeepStandby(task, target) {
 		return ""
 	}
 	standbys := placement.Standbys{First: target, Second: task.SecondStandby}

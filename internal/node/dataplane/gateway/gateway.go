@@ -41,6 +41,9 @@ type Replicas interface {
 
 // Gateway is one node's access to all tasks.
 type Gateway struct {
+	// OnPublish, if not nil, receives the size and Batch.ClientCell of each accepted publish.
+	OnPublish func(task ident.TaskID, clientCell string, byteCount int)
+
 	env         platform.Env
 	control     proxy.Control
 	detector    Detector
@@ -82,11 +85,15 @@ func New(env platform.Env, control proxy.Control, detector Detector, logs Replic
 }
 
 // SelectConsumerNodes returns the nodes whose gateways consumers of task should use. Either may be "". The standby is
-// preferred while it has a replica: it reads results from there, and it is the owner after a failover.
-func (g *Gateway) SelectConsumerNodes(task ident.TaskID) (preferred, fallback string) {
+// preferred while it has a replica: it reads results from there, and it is the owner after a failover. Only a second
+// standby that is nearer to clientCell, which may be "", precedes it.
+func (g *Gateway) SelectConsumerNodes(task ident.TaskID, clientCell string) (preferred, fallback string) {
 	record, found := g.control.State().Task(task)
 	if !found {
 		return "", ""
+	}
+	if g.isSecondStandbyNearer(record, clientCell) {
+		return record.SecondStandby, record.Standby
 	}
 	return g.orderNodes(record, g.logs.IsKnownReplica(task, record.Standby))
 }

@@ -69,6 +69,8 @@ type Batch struct {
 	// OnProgress, if not nil, receives the committed position while a slow task has yet to commit the whole batch. The caller
 	// must compare it with its own messages, as it does the final one.
 	OnProgress func(ProducerPosition)
+	// ClientCell is the cell in which the producer has found itself, or "".
+	ClientCell string
 	// origin, if not 0, is stored in place of RequestStart. See ProducerPosition.GetOrigin.
 	origin uint64
 	// clientHashes are added to ProducerRun.Spool no later than the first of Messages.
@@ -117,6 +119,9 @@ func (g *Gateway) PublishBatch(id ident.TaskID, batch Batch, done func(ProducerP
 	}
 	publishes := splitMessages(batch.Producer, batch.FirstSequence, batch.PreviousHash, batch.Messages)
 	for index, publish := range publishes {
+		if g.OnPublish != nil {
+			g.OnPublish(id, batch.ClientCell, publish.SizeVT())
+		}
 		publish.RunId, publish.ClientHashes, publish.Revision = batch.RunID, batch.clientHashes, g.findCollectorRevision(id)
 		if batch.StoresStart {
 			publish.RequestStart = &steplogpb.Producer{Sequence: batch.FirstSequence - 1, Hash: *batch.PreviousHash}

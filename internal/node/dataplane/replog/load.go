@@ -3,6 +3,7 @@ package replog
 import (
 	"time"
 
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
 	"furrow.example/furrow/internal/platform"
@@ -68,4 +69,12 @@ func (l *Log) finishLoadInterval() {
 		meter.AddInterval(rate, l.IsDiskPressured() || l.window.HasBacklog(l.env.Clock.Now()))
 	}
 	meter.isMeasuring, meter.byteCount = l.phase == phaseOpen, 0
+}
+
+// MeasureReplica returns the size of this node's replica of a log, or 0 if it has none.
+func (s *Service) MeasureReplica(task ident.TaskID) int64 {
+	if local, found := s.replicas.Find(task); found {
+		return local.ByteCount()
+	}
+	return 0
 }

@@ -7,6 +7,7 @@ import (
 
 	"furrow.example/furrow/checker"
 	"furrow.example/furrow/internal/base/decay"
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
 	"furrow.example/furrow/internal/platform"
@@ -104,8 +105,10 @@ func (p *publisher) sendMessages() {
 		p.sentBytes += batchBytes
 		batch := slices.Clip(p.pending[firstIndex:p.sentCount])
 		firstSequence, lastSequence := uint64(p.acknowledgedCount+firstIndex+1), p.acknowledgedCount+p.sentCount
+		published := gateway.Batch{Producer: p.name, FirstSequence: firstSequence, Messages: batch, ClientCell: p.cell}
+		p.locateClient()
 		p.sendRequest(batchBytes, func(target *node.Node) {
-			p.cancels[firstSequence] = target.Gateway.Publish(p.task, p.name, firstSequence, nil, batch, func(_ gateway.ProducerPosition, err error) {
+			p.cancels[firstSequence] = target.Gateway.PublishBatch(p.task, published, func(_ gateway.ProducerPosition, err error) {
 				delete(p.cancels, firstSequence)
 				p.sendResponse(0, err, func() { p.handleAcknowledgement(lastSequence) })
 			})
@@ -129,7 +132,10 @@ type consumer struct {
 
 func (e *Experiment) startConsumer(id checker.EndpointID) *consumer {
 	c := &consumer{}
-	c.stream = stream{experiment: e, task: e.GetTaskID(id), selectNodes: (*gateway.Gateway).SelectConsumerNodes, onActivate: c.subscribe}
+	c.stream = stream{experiment: e, task: e.GetTaskID(id), onActivate: c.subscribe}
+	c.selectNodes = func(g *gateway.Gateway, id ident.TaskID) (preferred, fallback string) {
+		return g.SelectConsumerNodes(id, c.cell)
+	}
 	_, cell := e.scenario.LocateClients(e.Plan.Topology.Endpoints[id].Pipeline)
 	c.start(fmt.Sprint("consumer-", id), cell)
 	c.acknowledgePeriodically()
@@ -169,6 +175,7 @@ func (c *consumer) acknowledgePeriodically() {
 	c.env.Clock.AfterFunc(max(acknowledgeInterval, c.env.Network.TimeScale().FailureTimeout()), c.acknowledgePeriodically)
 	if sequence := c.receivedCount; sequence > c.acknowledgedCount {
 		c.acknowledgedCount = sequence
+		c.locateClient()
 		c.sendRequest(0, func(target *node.Node) {
 			c.cancels[sequence] = target.Gateway.Acknowledge(c.task, gateway.OutputResults, consumerName, sequence, func(error) {
 				delete(c.cancels, sequence)

@@ -67,8 +67,12 @@ type stream struct {
 	// onActivate repeats the client's requests on a new active connection.
 	onActivate func()
 	// hasBackup keeps a second connection, to the fallback node.
-	hasBackup  bool
-	exclusions map[string]exclusion
+	hasBackup bool
+	// cell is "" until locateClient has found it. A running search lasts until nextLocationTime, and location delays a repeated one.
+	cell             string
+	nextLocationTime time.Duration
+	location         exclusion
+	exclusions       map[string]exclusion
 	// search delays the next candidate while the active node is detached.
 	search       exclusion
 	searched     string
@@ -91,9 +95,9 @@ type connection struct {
 func (c *connection) getName() string { return c.node.Env.Self.Name }
 
 type route struct {
-	preferred, fallback string
-	isDetached          bool
-	timeScale           timescale.Scale
+	preferred, fallback  string
+	isDetached, hasCells bool
+	timeScale            timescale.Scale
 }
 
 // exclusion is a period that doubles with each consecutive failure.
@@ -230,7 +234,7 @@ func (s *stream) connect(name string) *connection {
 			return
 		}
 		target.Env.Clock.AfterFunc(routePollInterval, pollRoute)
-		current := route{isDetached: target.IsDetached(), timeScale: target.Env.Network.TimeScale()}
+		current := route{isDetached: target.IsDetached(), hasCells: target.Control.State().HasGeography(), timeScale: target.Env.Network.TimeScale()}
 		if current.preferred, current.fallback = s.selectNodes(target.Gateway, s.task); current != sent || target.Env.Clock.Now() >= keepaliveTime {
 			sent, keepaliveTime = current, target.Env.Clock.Now()+current.timeScale.KeepaliveInterval()
 			s.experiment.calls.sendCall(target.Env, s.env, 0, func() { s.handleRoute(opened, current) })

@@ -35,6 +35,8 @@ const (
 const (
 	// FurrowServiceDiscoverProcedure is the fully-qualified name of the FurrowService's Discover RPC.
 	FurrowServiceDiscoverProcedure = "/furrow.v1.FurrowService/Discover"
+	// FurrowServiceLocateProcedure is the fully-qualified name of the FurrowService's Locate RPC.
+	FurrowServiceLocateProcedure = "/furrow.v1.FurrowService/Locate"
 	// FurrowServiceBootstrapProcedure is the fully-qualified name of the FurrowService's Bootstrap RPC.
 	FurrowServiceBootstrapProcedure = "/furrow.v1.FurrowService/Bootstrap"
 	// FurrowServiceGetClusterStatusProcedure is the fully-qualified name of the FurrowService's
@@ -122,6 +124,8 @@ const (
 type FurrowServiceClient interface {
 	// Discover reports that the node is alive, and names other nodes.
 	Discover(context.Context, *connect.Request[v1.DiscoverRequest]) (*connect.Response[v1.DiscoverResponse], error)
+	// Locate guides a client's search for its cell of a radio mesh. Call it if a Route has has_cells.
+	Locate(context.Context, *connect.Request[v1.LocateRequest]) (*connect.Response[v1.LocateResponse], error)
 	// Bootstrap founds the cluster on the node that receives it. Never send it to two nodes.
 	// It needs a token that `furrow cluster bootstrap` signs with the authority's key.
 	Bootstrap(context.Context, *connect.Request[v1.BootstrapRequest]) (*connect.Response[v1.BootstrapResponse], error)
@@ -199,6 +203,12 @@ func NewFurrowServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+FurrowServiceDiscoverProcedure,
 			connect.WithSchema(furrowServiceMethods.ByName("Discover")),
+			connect.WithClientOptions(opts...),
+		),
+		locate: connect.NewClient[v1.LocateRequest, v1.LocateResponse](
+			httpClient,
+			baseURL+FurrowServiceLocateProcedure,
+			connect.WithSchema(furrowServiceMethods.ByName("Locate")),
 			connect.WithClientOptions(opts...),
 		),
 		bootstrap: connect.NewClient[v1.BootstrapRequest, v1.BootstrapResponse](
@@ -381,6 +391,7 @@ func NewFurrowServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 // furrowServiceClient implements FurrowServiceClient.
 type furrowServiceClient struct {
 	discover          *connect.Client[v1.DiscoverRequest, v1.DiscoverResponse]
+	locate            *connect.Client[v1.LocateRequest, v1.LocateResponse]
 	bootstrap         *connect.Client[v1.BootstrapRequest, v1.BootstrapResponse]
 	getClusterStatus  *connect.Client[v1.GetClusterStatusRequest, v1.ClusterStatus]
 	recoverCluster    *connect.Client[v1.RecoverClusterRequest, v1.RecoverClusterResponse]
@@ -415,6 +426,11 @@ type furrowServiceClient struct {
 // Discover calls furrow.v1.FurrowService.Discover.
 func (c *furrowServiceClient) Discover(ctx context.Context, req *connect.Request[v1.DiscoverRequest]) (*connect.Response[v1.DiscoverResponse], error) {
 	return c.discover.CallUnary(ctx, req)
+}
+
+// Locate calls furrow.v1.FurrowService.Locate.
+func (c *furrowServiceClient) Locate(ctx context.Context, req *connect.Request[v1.LocateRequest]) (*connect.Response[v1.LocateResponse], error) {
+	return c.locate.CallUnary(ctx, req)
 }
 
 // Bootstrap calls furrow.v1.FurrowService.Bootstrap.
@@ -566,6 +582,8 @@ func (c *furrowServiceClient) ConsumeStream(ctx context.Context) *connect.BidiSt
 type FurrowServiceHandler interface {
 	// Discover reports that the node is alive, and names other nodes.
 	Discover(context.Context, *connect.Request[v1.DiscoverRequest]) (*connect.Response[v1.DiscoverResponse], error)
+	// Locate guides a client's search for its cell of a radio mesh. Call it if a Route has has_cells.
+	Locate(context.Context, *connect.Request[v1.LocateRequest]) (*connect.Response[v1.LocateResponse], error)
 	// Bootstrap founds the cluster on the node that receives it. Never send it to two nodes.
 	// It needs a token that `furrow cluster bootstrap` signs with the authority's key.
 	Bootstrap(context.Context, *connect.Request[v1.BootstrapRequest]) (*connect.Response[v1.BootstrapResponse], error)
@@ -639,6 +657,12 @@ func NewFurrowServiceHandler(svc FurrowServiceHandler, opts ...connect.HandlerOp
 		FurrowServiceDiscoverProcedure,
 		svc.Discover,
 		connect.WithSchema(furrowServiceMethods.ByName("Discover")),
+		connect.WithHandlerOptions(opts...),
+	)
+	furrowServiceLocateHandler := connect.NewUnaryHandler(
+		FurrowServiceLocateProcedure,
+		svc.Locate,
+		connect.WithSchema(furrowServiceMethods.ByName("Locate")),
 		connect.WithHandlerOptions(opts...),
 	)
 	furrowServiceBootstrapHandler := connect.NewUnaryHandler(
@@ -819,6 +843,8 @@ func NewFurrowServiceHandler(svc FurrowServiceHandler, opts ...connect.HandlerOp
 		switch r.URL.Path {
 		case FurrowServiceDiscoverProcedure:
 			furrowServiceDiscoverHandler.ServeHTTP(w, r)
+		case FurrowServiceLocateProcedure:
+			furrowServiceLocateHandler.ServeHTTP(w, r)
 		case FurrowServiceBootstrapProcedure:
 			furrowServiceBootstrapHandler.ServeHTTP(w, r)
 		case FurrowServiceGetClusterStatusProcedure:
@@ -888,6 +914,10 @@ type UnimplementedFurrowServiceHandler struct{}
 
 func (UnimplementedFurrowServiceHandler) Discover(context.Context, *connect.Request[v1.DiscoverRequest]) (*connect.Response[v1.DiscoverResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("furrow.v1.FurrowService.Discover is not implemented"))
+}
+
+func (UnimplementedFurrowServiceHandler) Locate(context.Context, *connect.Request[v1.LocateRequest]) (*connect.Response[v1.LocateResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("furrow.v1.FurrowService.Locate is not implemented"))
 }
 
 func (UnimplementedFurrowServiceHandler) Bootstrap(context.Context, *connect.Request[v1.BootstrapRequest]) (*connect.Response[v1.BootstrapResponse], error) {

@@ -1005,8 +1005,10 @@ func (x *Chunk) GetIsLast() bool {
 
 // Forward asks a voter to propose a request. The sender finds the outcome in its view.
 type Forward struct {
-	state         protoimpl.MessageState  `protogen:"open.v1"`
-	Request       *controlstatepb.Request `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	state   protoimpl.MessageState  `protogen:"open.v1"`
+	Request *controlstatepb.Request `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	// See control.Service.ProposeDeferred.
+	IsDeferred    bool `protobuf:"varint,110,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1046,6 +1048,13 @@ func (x *Forward) GetRequest() *controlstatepb.Request {
 		return x.Request
 	}
 	return nil
+}
+
+func (x *Forward) GetIsDeferred() bool {
+	if x != nil {
+		return x.IsDeferred
+	}
+	return false
 }
 
 // ForwardReply says that a voter has queued, proposed or executed a request.
@@ -1481,9 +1490,11 @@ const file_furrow_control_v1_control_proto_rawDesc = "" +
 	"snapshotId\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x17\n" +
-	"\ais_last\x18\x04 \x01(\bR\x06isLast\"D\n" +
+	"\ais_last\x18\x04 \x01(\bR\x06isLast\"e\n" +
 	"\aForward\x129\n" +
-	"\arequest\x18\x01 \x01(\v2\x1f.furrow.controlstate.v1.RequestR\arequest\"-\n" +
+	"\arequest\x18\x01 \x01(\v2\x1f.furrow.controlstate.v1.RequestR\arequest\x12\x1f\n" +
+	"\vis_deferred\x18n \x01(\bR\n" +
+	"isDeferred\"-\n" +
 	"\fForwardReply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\"n\n" +

@@ -215,3 +215,8 @@ func (s *Service) advanceTo(commandCount int) {
 		}
 	}
 }
+
+// ProposeDeferred is Propose.
+func (s *Service) ProposeDeferred(operations []controlstate.Operation, timeout time.Duration, done func([]error, error)) {
+	s.Propose(0, operations, timeout, done)
+}
