@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"sync"
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpcreflect"
@@ -48,9 +49,10 @@ type server struct {
 	// isRevoked is Config.IsRevoked.
 	isRevoked func() bool
 
-	routePusher   routePusher
-	pipelineReads pipelineReads
-	footprints    placement.FootprintChecker
+	routePusher    routePusher
+	pipelineReads  pipelineReads
+	footprints     placement.FootprintChecker
+	footprintMutex sync.Mutex
 }
 
 // NewHandler returns the handler of the API, gRPC reflection, /metrics, /healthz and the dashboard. Only /healthz

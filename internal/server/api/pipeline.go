@@ -84,6 +84,8 @@ func (s *server) checkFootprint(ctx context.Context, definition *furrowv1.Pipeli
 	if err != nil || len(nodes) == 0 { // Without a cluster, the submission is refused for that reason.
 		return err
 	}
+	s.footprintMutex.Lock()
+	defer s.footprintMutex.Unlock()
 	return s.footprints.CheckFootprint(nodes, pipelines, definition)
 }
 

@@ -62,11 +62,13 @@ func TestCycleOfParentsIsNotConnected(t *testing.T) {
 	require.False(t, first.IsConnected() || second.IsConnected())
 }
 
-func TestReplacedVoterStaysConnected(t *testing.T) {
+func TestReplacedVoterAndItsSuccessorStayConnected(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 4, 3)
 	replaced := c.services["n2"]
-	replaced.Watch(func(controlstate.Change) { require.True(t, replaced.IsConnected()) })
+	for _, service := range []*Service{replaced, c.services["n3"]} {
+		service.Watch(func(controlstate.Change) { require.True(t, service.IsConnected()) })
+	}
 	c.setVoters("n0", "n1", "n3")
 	c.waitForConvergence()
 	require.False(t, replaced.IsVoter())

@@ -2,7 +2,6 @@ package placement
 
 import (
 	"slices"
-	"sync"
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/spec"
@@ -68,16 +67,13 @@ type definitionCost struct {
 }
 
 // FootprintChecker remembers the cost of each stored definition, so that a submission does not measure thousands again. Its
-// zero value is ready, and any goroutine may use it.
+// zero value is ready.
 type FootprintChecker struct {
-	mutex sync.Mutex
 	costs map[*furrowv1.PipelineSpec]definitionCost
 }
 
 // sumCosts returns the cost of those pipelines that have another name, and the definition of the named one or nil.
 func (c *FootprintChecker) sumCosts(pipelines []*controlstate.Pipeline, name string) (sum definitionCost, replaced *furrowv1.PipelineSpec) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	costs := make(map[*furrowv1.PipelineSpec]definitionCost, len(pipelines))
 	for _, pipeline := range pipelines {
 		cost, isKnown := c.costs[pipeline.Spec]
