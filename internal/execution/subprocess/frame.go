@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 
 	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/task"
@@ -61,7 +62,13 @@ func encodeHeader(frameType byte, size int) []byte {
 }
 
 func writeFrame(writer io.Writer, frameType byte, body []byte) error {
-	_, err := writer.Write(append(encodeHeader(frameType, len(body)), body...))
+	const maxCopiedBytes = 64 << 10 // A second write costs less than a larger copy.
+	header := encodeHeader(frameType, len(body))
+	if len(body) <= maxCopiedBytes {
+		_, err := writer.Write(append(header, body...))
+		return err
+	}
+	_, err := (&net.Buffers{header, body}).WriteTo(writer)
 	return err
 }
 

@@ -80,6 +80,12 @@ func checkVersion(version uint64) error {
 }
 
 func encodeSteps(version uint64, steps []executor.Step) (body encoder) {
+	const typicalHeaderBytes = 128
+	byteCount := 0
+	for index := range steps {
+		byteCount += typicalHeaderBytes + len(steps[index].Message.Payload)
+	}
+	body = make(encoder, 0, byteCount) // Growing it would copy large payloads several times.
 	if version >= limitVersion {
 		limit := steps[0].Budget.GetRemainder()
 		body.writeUint64(uint64(limit.Duration))

@@ -17,11 +17,14 @@ import (
 // maxGroupBytes replaces executor.MaxBatchBytes for a task with a batch function, whose inputs are often images.
 const maxGroupBytes = task.MaxMessageBytes
 
+// With a backlog, a call of such a task lasts groupTimeFactor times targetBatchTime, because its model is idle between two calls.
+const groupTimeFactor = 6
+
 // takeGroups is inputSelector.takeBatch for a task with a batch function. It returns timers, or whole groups of messages. A
 // smaller group waits for more messages, if it can grow.
 func (m *Machine) takeGroups(maxTimerSteps int, limit admission.Limit) []*Step {
 	traits := m.instance.Traits.Batch
-	maxSteps := m.Throttle.LimitStepCount(max(1, m.sizer.messageSteps/traits.MaxSize) * traits.MaxSize)
+	maxSteps := m.Throttle.LimitStepCount(max(1, min(groupTimeFactor*m.sizer.messageSteps, executor.MaxBatchSteps)/traits.MaxSize) * traits.MaxSize)
 	if limit.ByteCount > 1 { // Otherwise the disks have space for only one input.
 		limit.ByteCount = max(limit.ByteCount, min(limit.MaxInputBytes, maxGroupBytes))
 	}
