@@ -85,8 +85,9 @@ func New(env platform.Env, config Config) *Node {
 	n.Query.CheckStart = n.Runner.CheckStart
 	n.Spool = spool.New(env, n.Control, n.Gateway, config.SpoolLimitBytes)
 	n.NodeTasks = nodetask.New(env, nodetask.Config{
-		Control: n.Control, Node: config.Control.Node, Spools: n.Spool, Artifacts: n.Artifacts, Launcher: config.Launcher, Pages: n.Runner.GetPageCache(),
+		Control: n.Control, Node: config.Control.Node, Spools: n.Spool, Artifacts: n.Artifacts, Secrets: n.Secrets, Launcher: config.Launcher, Pages: n.Runner.GetPageCache(),
 	})
+	n.Secrets.ListNodeStages = n.NodeTasks.ListStages
 	n.Artifacts.ListNodeStages, n.Query.ListNodeTasks = n.NodeTasks.ListStages, n.NodeTasks.ListStatuses
 	n.Query.ListSpools = n.Spool.ListStatuses
 	n.Query.HasNeededArtifact = func() bool { return n.Artifacts.HasNeededCopy() || n.Secrets.HasNeededKey() }

@@ -71,7 +71,7 @@ func (c *batchedChain) processMessage(ctx task.Context, message task.Message) er
 	return nil
 }
 
-func startBatchedChain(t *testing.T, kind, keys string) *batchedChain {
+func startBatchedCluster(t *testing.T, kind string) *batchedChain {
 	c := &batchedChain{chain: &chain{t: t}, stepCounts: map[string]int{}}
 	createTask := map[string]task.Factory{
 		"stateless": task.Stateless(c.processMessage),
@@ -86,6 +86,12 @@ func startBatchedChain(t *testing.T, kind, keys string) *batchedChain {
 		},
 	}})
 	require.NoError(t, err)
+	return c
+}
+
+func startBatchedChain(t *testing.T, kind, keys string) *batchedChain {
+	c := startBatchedCluster(t, kind)
+	var err error
 	c.pipeline, err = c.Submit("name: p\nstages:\n- {name: source, handler: identity}\n- {name: detect, inputs: [source], handler: detect, " + keys + "}")
 	require.NoError(t, err)
 	c.source, c.sink = ident.NewTaskID(c.pipeline.ID, 0, 0), ident.NewTaskID(c.pipeline.ID, 1, 0)
@@ -184,4 +190,24 @@ func TestGroupWhoseResultsExceedTheMemoryLimitRunsAlone(t *testing.T) {
 	c.publishCommands("large large large large", 0)
 	c.waitUntil("a step runs alone", func() bool { return len(c.groups) > 1 })
 	require.Equal(t, []string{"large,large,large,large", "large"}, c.groups[:2])
+}
+
+func TestPerNodeTaskHasGroupsWithoutAnyPeer(t *testing.T) {
+	t.Parallel()
+	c := startBatchedCluster(t, "stateful")
+	var err error
+	c.pipeline, err = c.Submit("name: p\nstages:\n- {name: source, handler: identity, placement: per_node}\n" +
+		"- {name: detect, inputs: [source], handler: detect, placement: per_node, on_failure: dead_letter, max_attempts: 1}")
+	require.NoError(t, err)
+	c.World.RunFor(3 * time.Second)
+	c.World.Isolate("n4")
+	producer := c.NewSpoolProducer("n4", c.pipeline)
+	for command := range strings.FieldsSeq("a b c d e poison f g h") {
+		producer.Spool("key", append([]byte(command+" "), make([]byte, 600<<10)...))
+	}
+	c.World.RunFor(5 * time.Second)
+	require.Equal(t, []string{"a,b,c,d", "e,poison,f,g", "e", "poison", "f", "g", "h"}, c.groups)
+	c.World.Heal()
+	c.consumer = c.NewConsumer(ident.NewTaskID(c.pipeline.ID, 1, 0), gateway.OutputResults, "consumer")
+	c.requireResults("a b c d e f g h")
 }

@@ -11,6 +11,7 @@ import (
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/control"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
@@ -244,4 +245,53 @@ func TestErrorOfHandlerLacksTheValue(t *testing.T) {
 	c.World.RunFor(time.Second)
 	require.NoError(t, c.CheckDisksLack("password-"))
 	require.Error(t, c.CheckDisksLack("[secret]"))
+}
+
+func TestPerNodeTaskKeepsItsSecretWithoutAnyPeer(t *testing.T) {
+	c := startSecretCluster(t, simulator.Options{NodeCount: 9})
+	drone := excludeNames(c.listNodes(), c.listHolders()...)[0]
+	formatFile := func(secretName string) string {
+		return fmt.Sprintf("name: p\nstages:\n- {name: s, handler: reader, placement: per_node, constraints: {name: %s}, secrets: {KEY: %s}}", drone, secretName)
+	}
+	pipeline, err := c.Submit(formatFile("db"))
+	require.NoError(t, err)
+	c.pipeline = pipeline
+	c.World.RunFor(3 * time.Second)
+	producer, consumer := c.NewSpoolProducer(drone, pipeline), c.NewLocalConsumer(drone, pipeline, "s")
+	requireVersionAfterReboot := func(expected string) {
+		t.Helper()
+		c.World.Isolate(drone)
+		c.crashNodes(drone)
+		c.startNodes(drone)
+		c.World.RunFor(time.Second)
+		count := len(consumer.Results)
+		producer.Spool("key", nil)
+		c.waitUntil("the result arrives", func() bool { return len(consumer.Results) > count })
+		require.Equal(t, expected, string(consumer.Results[count].Payload))
+		c.World.Heal()
+		c.World.RunFor(10 * time.Second)
+	}
+	requireVersionAfterReboot("1")
+	c.setVersion(2)
+	c.World.RunFor(time.Second)
+	requireVersionAfterReboot("2")
+
+	// The drone learns of an update, and of the deletion of its secret, but does not receive the key of the next.
+	c.World.Intercept = func(packet sim.Packet) bool { return packet.Service != platform.ServiceSecret || packet.To != drone }
+	operator := c.Node(excludeNames(c.listNodes(), drone)[0])
+	otherName := "other"
+	for slices.Contains(operator.Secrets.ListHolders(otherName), drone) {
+		otherName += "x"
+	}
+	require.NoError(t, c.SetSecret(operator, otherName, "password-3"))
+	file, err := spec.Parse([]byte(formatFile(otherName)))
+	require.NoError(t, err)
+	require.NoError(t, c.Execute(operator, controlstate.UpdatePipeline{ID: pipeline.ID, Revision: 1, Spec: file.Pipeline}))
+	require.NoError(t, c.Execute(operator, controlstate.DeleteSecret{Name: "db"}))
+	c.World.RunFor(5 * time.Second)
+	requireVersionAfterReboot("2")
+	c.World.Intercept = nil
+	c.World.RunFor(time.Minute)
+	requireVersionAfterReboot("3")
+	require.NoError(t, c.CheckDisksLack("password-"))
 }

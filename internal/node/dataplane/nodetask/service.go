@@ -37,6 +37,11 @@ type Artifacts interface {
 	DescribeDownloads(stage *furrowv1.StageSpec) string
 }
 
+// Secrets is the part of secret.Service that tells whether code can start.
+type Secrets interface {
+	ExplainMissingValue(stage *furrowv1.StageSpec) string
+}
+
 // Config connects a Service to its node.
 type Config struct {
 	Control Control
@@ -44,6 +49,7 @@ type Config struct {
 	Node      controlstate.Node
 	Spools    *spool.Service
 	Artifacts Artifacts
+	Secrets   Secrets
 	Launcher  executor.Launcher
 	Pages     *keyedstate.PageCache
 }

@@ -44,7 +44,7 @@ func (t *task) describeCondition() taskstatus.Condition {
 	condition := t.run.describeCondition()
 	if t.adoptionAlarm.IsPending() && condition.Reason == "" {
 		condition.Reason = fmt.Sprintf("it runs revision %d until the next can start: %s", t.definition.ClusterRevision,
-			cmp.Or(t.node.Artifacts.DescribeDownloads(t.findStage()), "this node lacks its artifacts"))
+			cmp.Or(t.node.Artifacts.DescribeDownloads(t.findStage()), t.node.Secrets.ExplainMissingValue(t.findStage()), "this node lacks its artifacts"))
 	}
 	return condition
 }

@@ -16,7 +16,7 @@ import (
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
-// adoptionPollInterval separates the checks whether the artifacts of a new revision have arrived.
+// adoptionPollInterval separates the checks whether the artifacts and secrets of a new revision have arrived.
 const adoptionPollInterval = 250 * time.Millisecond
 
 // task decides whether this node runs a per-node stage, and at which revision.
@@ -65,7 +65,7 @@ func (t *task) getStorage() *storage {
 	return t.node.storages[t.id]
 }
 
-// followView adopts a revision only with its artifacts, so that the task also runs if the node leaves range during their download.
+// followView adopts a revision only with its artifacts and secrets, so that the task also runs if the node leaves range during their download.
 func (t *task) followView() {
 	pipeline, _ := t.findPipeline()
 	stage := t.findStage()
@@ -73,7 +73,7 @@ func (t *task) followView() {
 	isViewOlder := !t.node.isMember && pipeline.Revision < t.definition.GetClusterRevision()
 	switch {
 	case !isEligible || isViewOlder || isAdopted(t.definition, pipeline, t.id.StageIndex()):
-	case t.definition != nil && !t.node.Artifacts.HasArtifacts(stage):
+	case t.definition != nil && (!t.node.Artifacts.HasArtifacts(stage) || t.node.Secrets.ExplainMissingValue(stage) != ""):
 		t.adoptionAlarm.Reset(adoptionPollInterval)
 	default:
 		t.setDefinition(adoptRevision(t.definition, pipeline, t.id.StageIndex(), t.node.env.Self.Name))

@@ -101,3 +101,13 @@ func (s *Service) explainWait(name string) string {
 	}
 	return fmt.Sprintf("%s, which no reachable node has sent; start a node that had it, or repeat `furrow secret set %s`", subject, name)
 }
+
+// ExplainMissingValue returns why this node could not start stage without any peer, or "" if it has all its secrets.
+func (s *Service) ExplainMissingValue(stage *furrowv1.StageSpec) string {
+	for _, name := range spec.ListSecretNames(stage) {
+		if s.latest[name] == nil {
+			return s.explainWait(name)
+		}
+	}
+	return ""
+}

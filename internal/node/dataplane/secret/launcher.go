@@ -102,15 +102,7 @@ func redactCallback[Value any](i *instance, done func(Value, error)) func(Value,
 	return func(value Value, err error) { done(value, i.redactor.RedactError(err)) }
 }
 
-func (i *instance) ExplainWait() string {
-	for _, name := range i.names {
-		if i.service.latest[name] == nil {
-			return i.service.explainWait(name)
-		}
-	}
-	return ""
-}
-
+func (i *instance) ExplainWait() string           { return i.service.ExplainMissingValue(i.getStage()) }
 func (i *instance) HasOutdatedSecrets() bool      { return i.isOutdated }
 func (i *instance) WatchRotation(listener func()) { i.onRotation = listener }
 

@@ -17,6 +17,7 @@ import (
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/secret/secretpb"
 	"furrow.example/furrow/internal/platform"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
 const (
@@ -46,14 +47,15 @@ type Control interface {
 type Service struct {
 	*keyring
 	control Control
+	// ListNodeStages returns the code of this node's per-node tasks, which have no record. It must be set before the first event.
+	ListNodeStages func() []*furrowv1.StageSpec
 
 	// users caches State.ListSecretUsers, or is nil. holders caches getHolders.
 	users   map[string][]controlstate.SecretUser
 	holders map[string][]ident.Member
 	// instances holds the open instances that have secrets.
 	instances []*instance
-	// isNeeded holds the secrets of those instances, of the per-node stages that this node matches, and of the tasks
-	// of which this node is the owner or a standby.
+	// isNeeded holds the secrets of those instances, of ListNodeStages, and of the tasks of which this node is the owner or a standby.
 	isNeeded map[string]bool
 	fetches  map[string]*fetch
 
@@ -112,6 +114,11 @@ func (s *Service) findNeededSecrets() map[string]bool {
 			isNeeded[name] = true
 		}
 	}
+	for _, stage := range s.ListNodeStages() {
+		for _, name := range spec.ListSecretNames(stage) {
+			isNeeded[name] = true
+		}
+	}
 	self, isMember := state.Node(s.env.Self.Name)
 	tasks := slices.Concat(state.TasksOwnedBy(s.env.Self.Name), state.TasksWithEitherStandby(s.env.Self.Name))
 	for name, users := range s.getUsers() {
@@ -119,7 +126,7 @@ func (s *Service) findNeededSecrets() map[string]bool {
 			isOfStage := func(task *controlstate.Task) bool {
 				return task.ID.Pipeline() == user.Pipeline.ID && task.ID.StageIndex() == user.StageIndex
 			}
-			if isMember && mayRun(self, user) && (spec.IsPerNode(user.Code) || slices.ContainsFunc(tasks, isOfStage)) {
+			if isMember && mayRun(self, user) && slices.ContainsFunc(tasks, isOfStage) {
 				isNeeded[name] = true
 			}
 		}
