@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 )
 
@@ -104,6 +105,11 @@ print(client.list_secrets())`, formatValue(3))
 	require.Equal(t, "[Secret(name='database', version=3, used_by=['survey/database'])]\n", secrets)
 	c.waitUntil("the task has the third value", func() bool { return readVersion() == 3 })
 	require.Regexp(t, `database +3 .* survey/database`, c.runCommand("", "secret", "list"))
+
+	b := startBrowser(t)
+	b.runActions(chromedp.Navigate("file://" + c.getPath("dashboard.html")))
+	b.waitForText(".secrets", "Secret database version 3.*used by database.*held by ")
+	b.saveScreenshot("secrets")
 
 	for _, procedure := range []string{"GetPipeline", "ListPipelines", "GetPipelineStatus", "GetClusterStatus", "ListNodes", "GetOverview", "SecretService/ListSecrets"} {
 		responses = append(responses, c.postJSON(token, procedure, `{"name": "survey"}`, http.StatusOK))

@@ -213,6 +213,9 @@ func (c *cluster) requireRefusalOfArtifacts() {
 		for _, path := range []string{"ledger.py", "sha256:" + strings.Repeat("0", 64)} {
 			c.requireFailure("CONFLICT.*needs protocol version 4", fmt.Sprintf(pipeline, path), "pipeline", "submit", "-", "--address", node.APIAddress)
 		}
+		c.requireFailure("CONFLICT.*needs protocol version 4", "value", "secret", "set", "early", "--address", node.APIAddress)
+		c.requireFailure("CONFLICT.*secrets needs protocol version 4", "{name: early, stages: [{name: run, handler: identity, secrets: {KEY: early}}]}",
+			"pipeline", "submit", "-", "--address", node.APIAddress)
 	}
 }
 
