@@ -57,7 +57,7 @@ test-python: $(PYTHON_TOOLS)/bin/mypy
 	.ci/install-packages python3
 	$(PYTHON_TOOLS)/bin/ruff check .
 	$(PYTHON_TOOLS)/bin/ruff format --check .
-	$(PYTHON_TOOLS)/bin/mypy --strict --python-version 3.10 sdk/python/furrow examples
+	MYPYPATH=sdk/python $(PYTHON_TOOLS)/bin/mypy --explicit-package-bases --strict --python-version 3.10 sdk/python/furrow examples
 	cd sdk/python && python3 -m unittest discover -s tests
 
 $(PYTHON_TOOLS)/bin/mypy:

@@ -111,6 +111,10 @@ func findTask(tasks []taskStatus, stage string) taskStatus {
 func TestConnectorsCopyEachMessageOnceUnderFaults(t *testing.T) {
 	t.Parallel()
 	b := startBridge(t, 6)
+	for _, node := range b.nodes {
+		b.restartVehicle(node.Name, vehicleConfig{})
+		b.waitForMembers(6)
+	}
 	b.submitBridge("")
 	stopLoad := b.startLoad()
 	for _, stage := range []string{"positions", "database"} {
@@ -123,7 +127,13 @@ func TestConnectorsCopyEachMessageOnceUnderFaults(t *testing.T) {
 		owner = findTask(b.waitUntilHealthy("bridge"), stage).Node
 		b.signalNodes(syscall.SIGKILL, owner)
 		b.waitUntilHealthy("bridge", owner)
-		b.restartNode(owner)
+		b.restartVehicle(owner, vehicleConfig{})
+		b.waitForMembers(6)
+
+		owner = findTask(b.waitUntilHealthy("bridge"), stage).Node // It still reaches the broker and the database.
+		b.signalNodes(leaveRangeSignal, owner)
+		b.waitUntilHealthy("bridge", owner)
+		b.signalNodes(returnSignal, owner)
 		b.waitForMembers(6)
 	}
 	for _, sinkKeys := range []string{"parallelism: 3", "parallelism: 3\n    timeout: 20s", "parallelism: 2"} {

@@ -41,6 +41,10 @@ func TestMain(m *testing.M) {
 		fmt.Fprintln(os.Stderr, runNodeProcess(config))
 		return
 	}
+	if config := os.Getenv(vehicleVariable); config != "" {
+		fmt.Fprintln(os.Stderr, runVehicle(config))
+		return
+	}
 	directory, err := os.MkdirTemp("", "furrow-e2e")
 	if err != nil {
 		panic(err)
