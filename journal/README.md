@@ -71,6 +71,7 @@ bug, named by its id where it has one. [Open leads](open-leads.md) are suspicion
 
 - [Code distribution](decisions/artifacts.md)
 - [Secrets](decisions/secrets.md)
+- [Batches for inference](decisions/batches.md)
 - [Keyed state](decisions/keyed-state.md)
 - [Large steps](decisions/large-steps.md)
 - [Live changes](decisions/live-changes.md)

@@ -29,6 +29,9 @@ A failover needs no quorum and a per-node task no peer, so a store that is read 
 `RunSecretTrial` rotates a secret every 1.5 s during the random faults, and then requires the last value in every task and no value on any disk. `TestSecretReachesOnlyItsTask` searches the files and
 responses of real processes, and first proves that its search sees the redacted texts. The simulator found that an idle node never synced the deletion of a key.
 
+A per-node task first adopted an update as soon as it had the artifacts, and so stopped if it left range before the key of a new secret arrived. It now waits for both, and keeps the secrets of its own
+retired code, which the control state does not list.
+
 ## Left open
 
 A revocation rotates nothing by itself, because only the operator can change the other system's password. A node that is enrolled again keeps the records that it can no longer read, about 150 bytes and the ciphertext each.

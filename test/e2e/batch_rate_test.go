@@ -18,7 +18,7 @@ import (
 )
 
 // BenchmarkBatchRate compares a model in a task, on three nodes, with the same function in a loop. The messages are RGB images.
-// It needs a python3 with numpy. Use -benchtime 20000x.
+// It needs a python3 with numpy. Use -benchtime 5000x.
 func BenchmarkBatchRate(b *testing.B) {
 	for _, model := range []struct{ side, batchSize, width int }{{64, 1, 4096}, {64, 16, 4096}, {64, 16, 512}, {224, 16, 1024}} {
 		b.Run(fmt.Sprintf("side=%d/batch=%d/width=%d", model.side, model.batchSize, model.width), func(b *testing.B) {
