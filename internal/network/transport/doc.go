@@ -10,7 +10,7 @@
 //
 //   - Send puts a message in one of the peer's lanes, by priority (lane.go).
 //   - One scheduler cuts the lanes of all peers into packets, as windows and measured rates allow (scheduler.go, transmit.go).
-//   - The receiver reassembles the messages (receive.go, reassembly.go) and passes them to their handlers (inbox.go).
+//   - The receiver reassembles the messages (receive.go, reassembly.go) and passes them to their handlers (package inbox).
 //   - It acknowledges ranges of packet numbers, in a packet that it sends anyway if there is one (ack.go).
 //   - A small reply gets no packet for its ack, because the probe of its request recovers it (deferral.go).
 //   - The sender repeats the fragments of lost packets, but waits for those that are only late (recovery.go, reordering.go).

@@ -21,10 +21,14 @@ type sendCounters struct{ packetNumber, sequence uint64 }
 // Forget implements platform.Network.
 func (t *Transport) Forget(name string) {
 	t.updatePeer(name, func(p *peer) { p.retention = forgottenRetention })
+	delete(t.addresses, name)
 }
 
 func (t *Transport) newPeer(name string) *peer {
 	p := &peer{transport: t, name: name, path: t.scheduler.uplink.NewPath(t.now()), retention: initialRetention}
+	if address, found := t.addresses[name]; found {
+		p.setAddress(address)
+	}
 	p.nextPacketNumber = t.firstCounters.packetNumber
 	for id := range laneCount {
 		p.lanes[id].firstSequence = t.firstCounters.sequence

@@ -80,3 +80,11 @@ func (n *testNode) MeasureProgress(name string, class platform.Class) platform.P
 func (n *testNode) MeasureUplink() platform.Uplink { return queryNode(n, n.transport.MeasureUplink) }
 
 func (n *testNode) Stats() Stats { return queryNode(n, n.transport.Stats) }
+
+// With these methods, a test can send an encodedMessage.
+
+func (m encodedMessage) SizeVT() int { return len(m.payload) }
+
+func (m encodedMessage) MarshalToSizedBufferVT(buffer []byte) (int, error) {
+	return copy(buffer, m.payload), nil
+}

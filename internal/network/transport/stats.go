@@ -3,8 +3,8 @@ package transport
 import "furrow.example/furrow/internal/platform"
 
 const (
-	// serviceCount bounds the values of platform.Service. It leaves room for the services of later releases.
-	serviceCount = 32
+	// ServiceCount bounds the values of platform.Service. It leaves room for the services of later releases.
+	ServiceCount = 32
 	classCount   = platform.ClassBulk + 1
 )
 
@@ -47,7 +47,7 @@ func (c *PacketCounter) addPacket(size int) {
 // Stats are the totals since a transport started, and its current state.
 type Stats struct {
 	// Sent counts the messages to other nodes. It is indexed by platform.Service, then by platform.Class.
-	Sent [serviceCount][classCount]Counter
+	Sent [ServiceCount][classCount]Counter
 	// DropCount counts the events that may have lost messages: full or expired queues, and restarts of peers.
 	DropCount uint64
 	// Overhead is indexed by Purpose. Its packets are all that were sent, and its bytes all but the first transmissions.

@@ -13,10 +13,10 @@ import (
 )
 
 const (
-	// maxBatchTime is how long a busy loop postpones its descriptors and the callbacks of RunBeforeIdle.
-	maxBatchTime = time.Millisecond
-	// yieldTime is the age of a batch from which ShouldYield reports true.
-	yieldTime = 5 * time.Millisecond
+	// MaxBatchTime is how long a busy loop postpones its descriptors and the callbacks of RunBeforeIdle.
+	MaxBatchTime = time.Millisecond
+	// YieldTime is the age of a batch from which ShouldYield reports true.
+	YieldTime = 5 * time.Millisecond
 	// maxWaitTime fits the 32-bit seconds of a system timer.
 	maxWaitTime = 24 * time.Hour
 
@@ -83,13 +83,13 @@ func (l *Loop) WatchDescriptor(descriptor int, onReadable func()) error {
 	return l.poller.watchDescriptor(descriptor, onReadable)
 }
 
-// RunBeforeIdle runs callback once when no other event is ready, or after maxBatchTime. So one system call can serve a
+// RunBeforeIdle runs callback once when no other event is ready, or after MaxBatchTime. So one system call can serve a
 // whole chain of events. It must be called on the loop, or before Run.
 func (l *Loop) RunBeforeIdle(callback func()) { l.idleCallbacks = append(l.idleCallbacks, callback) }
 
 // ShouldYield reports whether an event that works through a queue should post the rest, so that descriptors and timers
 // get their turn. It must be called on the loop.
-func (l *Loop) ShouldYield() bool { return l.Now()-l.batchStartTime >= yieldTime }
+func (l *Loop) ShouldYield() bool { return l.Now()-l.batchStartTime >= YieldTime }
 
 // Post queues event from any goroutine. It never blocks, so each caller bounds what it has outstanding.
 func (l *Loop) Post(event func()) {
@@ -135,19 +135,19 @@ func (l *Loop) Run(ctx context.Context) {
 	})
 }
 
-// runBatch polls the descriptors once, and runs events until none is ready or maxBatchTime has passed. It reports whether
+// runBatch polls the descriptors once, and runs events until none is ready or MaxBatchTime has passed. It reports whether
 // none is ready.
 func (l *Loop) runBatch(now time.Duration) (isIdle bool) {
 	l.batchStartTime = now
 	l.poller.handleDescriptors()
-	for !isIdle && now-l.batchStartTime < maxBatchTime {
+	for !isIdle && now-l.batchStartTime < MaxBatchTime {
 		l.mutex.Lock()
 		events := l.posted
 		l.posted = l.spareEvents
 		l.mutex.Unlock()
 		l.runEvents(events)
 		// A timer that has expired during a long event waits for the next poll.
-		for expiry := min(l.Now(), l.batchStartTime+maxBatchTime); l.findDeadline() <= expiry; {
+		for expiry := min(l.Now(), l.batchStartTime+MaxBatchTime); l.findDeadline() <= expiry; {
 			l.timers.RunNext()
 		}
 		now = l.Now()

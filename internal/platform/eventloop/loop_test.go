@@ -83,13 +83,13 @@ func TestIdleCallbackFollowsAChainOfEventsButNotAnEndlessOne(t *testing.T) {
 
 		var repeat func()
 		repeat = func() {
-			if time.Sleep(maxBatchTime / 4); len(order) < 3 {
+			if time.Sleep(MaxBatchTime / 4); len(order) < 3 {
 				loop.Post(repeat)
 			}
 		}
 		loop.Post(func() { loop.RunBeforeIdle(func() { order = append(order, "busy") }) })
 		loop.Post(repeat)
-		time.Sleep(2 * maxBatchTime)
+		time.Sleep(2 * MaxBatchTime)
 		require.NoError(t, loop.Call(t.Context(), func() {}))
 		require.Len(t, order, 3)
 	})

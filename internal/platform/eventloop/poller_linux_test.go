@@ -41,9 +41,9 @@ func TestInputPrecedesATimerThatExpiredDuringTheSameEvent(t *testing.T) {
 	loop, order := openLoop(t), make(chan string, 2)
 	signal := watchEventDescriptor(t, loop, func() { order <- "input" })
 	loop.Post(func() {
-		loop.AfterFunc(2*maxBatchTime, func() { order <- "timer" })
+		loop.AfterFunc(2*MaxBatchTime, func() { order <- "timer" })
 		signal()
-		time.Sleep(3 * maxBatchTime)
+		time.Sleep(3 * MaxBatchTime)
 	})
 	startLoop(t, loop)
 	require.Equal(t, "input", <-order)

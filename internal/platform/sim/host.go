@@ -28,7 +28,8 @@ type Host struct {
 	HasDiskFault bool
 	// SyncDelay is the duration of one fsync.
 	SyncDelay time.Duration
-	// MessageTime is the CPU time of sending or receiving one message, and KibibyteTime is added for each KiB of it.
+	// MessageTime is the CPU time of sending or receiving one message, and KibibyteTime is added for each KiB of it. All events
+	// of the host wait meanwhile, its timers too.
 	MessageTime, KibibyteTime time.Duration
 	// CPULimit, if not zero, is the CPU time that the host has per second, in seconds. Otherwise it has one core.
 	CPULimit float64
@@ -77,6 +78,7 @@ func (h *Host) Start() {
 	}
 	random := h.world.Random
 	started := &process{host: h, clockRate: h.ClockRate}
+	started.processor.host = h
 	started.store = newStore(started)
 	started.network = newNetwork(started)
 	started.env = platform.Env{
@@ -111,7 +113,7 @@ func (h *Host) Pause() {
 func (h *Host) Resume() {
 	if h.IsPaused() {
 		h.process.isPaused = false
-		h.world.After(0, h.process.runHeldEvents)
+		h.process.scheduleHeldEvents()
 	}
 }
 
@@ -126,67 +128,3 @@ func (h *Host) CPUTime() time.Duration { return h.cpuTime }
 
 // Env returns the environment of the latest process.
 func (h *Host) Env() platform.Env { return h.process.env }
-
-// process is one incarnation of a host. It implements platform.Clock.
-type process struct {
-	host       *Host
-	env        platform.Env
-	store      *store
-	network    *network
-	clockRate  float64
-	hasEnded   bool
-	isPaused   bool
-	heldEvents []func()
-}
-
-// dispatchEvent runs event on the process's event loop.
-func (p *process) dispatchEvent(event func()) {
-	switch {
-	case p.hasEnded:
-	case p.isPaused || len(p.heldEvents) > 0:
-		p.heldEvents = append(p.heldEvents, event)
-	default:
-		event()
-	}
-}
-
-func (p *process) runHeldEvents() {
-	for len(p.heldEvents) > 0 && !p.isPaused && !p.hasEnded {
-		event := p.heldEvents[0]
-		p.heldEvents = p.heldEvents[1:]
-		event()
-	}
-}
-
-func (p *process) Now() time.Duration { return time.Duration(float64(p.host.world.now) * p.clockRate) }
-
-func (p *process) WallTime() time.Time {
-	return wallTimeOrigin.Add(p.host.world.now + p.host.WallTimeOffset)
-}
-
-func (p *process) AfterFunc(delay time.Duration, callback func()) platform.Timer {
-	if delay > 0 && p.clockRate != 1 {
-		// The extra microsecond keeps rounding from running the callback before Now reaches its deadline.
-		delay = time.Duration(float64(delay)/p.clockRate) + time.Microsecond
-	}
-	timer := &processTimer{callback: callback}
-	timer.event = p.host.world.After(delay, func() { p.dispatchEvent(timer.expire) })
-	return timer
-}
-
-// processTimer can be stopped even after it has expired into the held events of a paused process.
-type processTimer struct {
-	event    platform.Timer
-	callback func()
-}
-
-func (t *processTimer) expire() {
-	if t.callback != nil {
-		t.callback()
-	}
-}
-
-func (t *processTimer) Stop() {
-	t.callback = nil
-	t.event.Stop()
-}

@@ -19,10 +19,9 @@ type Link struct {
 	RetransmitFor time.Duration
 	// BytesPerSecond, if not zero, limits what each host sends as ClassData and ClassBulk. ClassData goes first.
 	BytesPerSecond int64
-	// HasTransport replaces the ideal link, on which a protocol's timing is exact, with a model of the real transport:
-	// packets, bounded queues by priority, congestion windows, measured round-trip times and handshakes. Use it to judge
-	// flow control. BytesPerSecond then limits all traffic on each host's uplink and downlink, Loss applies to each packet,
-	// and RetransmitFor is ignored.
+	// HasTransport replaces the ideal link, on which a protocol's timing is exact and which suits thousands of hosts, with the
+	// node's own package transport on a radio. Use it to judge flow control. BytesPerSecond then limits all traffic on each
+	// host's uplink and downlink, Loss applies to each packet, and RetransmitFor is ignored.
 	HasTransport bool
 }
 

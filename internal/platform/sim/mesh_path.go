@@ -6,14 +6,7 @@ import (
 	"furrow.example/furrow/internal/platform/sim/mesh"
 )
 
-const (
-	// ackPacketChance is the probability that an acknowledgement needs a packet of its own, instead of sharing one with
-	// messages. See journal/decisions/mesh-emulation.md.
-	ackPacketChance = 0.5
-	ackPayloadBytes = 10
-)
-
-// EnableMesh sends the packets of the transport model through cells and backhaul links. Host.Cell locates each host.
+// EnableMesh sends the packets of Link.HasTransport through cells and backhaul links. Host.Cell locates each host.
 // The route then counts as a third end of each path.
 func (w *World) EnableMesh(config mesh.Config) {
 	w.Mesh = mesh.New(config)
@@ -48,26 +41,4 @@ func (p path) transmitOverMesh(size int) (queueDelay time.Duration, hasArrived b
 	needsAccess := sender.accessTime != world.now || sender.accessReceiver != p.to
 	sender.accessTime, sender.accessReceiver = world.now, p.to
 	return p.findRoute().TransmitPacket(world.now, size, needsAccess)
-}
-
-// transmitAckOverMesh returns the time that an acknowledgement waits in the queues of the mesh.
-func (p path) transmitAckOverMesh() (queueDelay time.Duration, hasArrived bool) {
-	world := p.from.world
-	if world.Mesh == nil {
-		return 0, true
-	}
-	if world.DrawChance(ackPacketChance) {
-		return p.transmitOverMesh(ackPayloadBytes + packetOverheadBytes)
-	}
-	return p.findRoute().PredictQueueDelay(world.now)
-}
-
-// exchangeProbeOverMesh charges the airtime of a probe and of its answer, and reports whether both pass all queues.
-func (p path) exchangeProbeOverMesh() bool {
-	const size = ackPayloadBytes + packetOverheadBytes
-	if _, hasArrived := p.transmitOverMesh(size); !hasArrived || !p.isOpen() || !p.to.IsRunning() || p.to.IsPaused() {
-		return false
-	}
-	_, hasArrived := p.reverse().transmitOverMesh(size)
-	return hasArrived
 }

@@ -3,15 +3,12 @@ package sim
 import (
 	"cmp"
 	"time"
+
+	"furrow.example/furrow/internal/network/pathmtu"
 )
 
-const (
-	// A packet holds up to packetPayloadBytes of messages. Its IP, UDP and transport headers take packetOverheadBytes.
-	packetPayloadBytes  = 1430
-	packetOverheadBytes = 70
-	// maxRadioQueueDelay bounds the queue in each direction of a host's link.
-	maxRadioQueueDelay = 100 * time.Millisecond
-)
+// maxRadioQueueDelay bounds the queue in each direction of a host's link.
+const maxRadioQueueDelay = 100 * time.Millisecond
 
 // HostLink degrades the link of one host. A path has the largest Delay, Jitter and Loss of World.Link and its two ends.
 type HostLink struct {
@@ -78,7 +75,7 @@ func (p path) drawLoss() bool {
 // transmitPacket passes one packet through the sender's uplink and the receiver's downlink. It enters both queues at
 // once, which saves an event, and is delayed by the longer one and by those of a mesh.
 func (p path) transmitPacket(payloadBytes int) (queueDelay time.Duration, isLost bool) {
-	world, size := p.from.world, payloadBytes+packetOverheadBytes
+	world, size := p.from.world, payloadBytes+pathmtu.IPv4HeaderBytes
 	world.traffic.WireByteCount += int64(size)
 	enqueue := func(endTime *time.Duration, airtime time.Duration) (hasCapacity bool) {
 		if hasCapacity = *endTime-world.now <= maxRadioQueueDelay; hasCapacity {

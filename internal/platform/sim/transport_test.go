@@ -11,6 +11,7 @@ import (
 	"furrow.example/furrow/internal/base/timescale"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/network/congestion"
+	"furrow.example/furrow/internal/network/inbox"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -113,7 +114,7 @@ func TestSignalsFollowTheBacklog(t *testing.T) {
 
 func TestDroppedMessagesCauseAReconnect(t *testing.T) {
 	for expectedCount, dropMessages := range map[int]func(*testWorld){
-		16 << 20 / testMessageBytes: func(w *testWorld) { w.sendBytes("a", "b", platform.ClassData, 20<<20) },
+		16<<20/(testMessageBytes+inbox.MessageOverheadBytes) + 1: func(w *testWorld) { w.sendBytes("a", "b", platform.ClassData, 20<<20) },
 		0: func(w *testWorld) {
 			w.Host("b").Fade(congestion.ComputeQueueTimeout(timescale.Scale{}) + time.Second)
 			w.sendBytes("a", "b", platform.ClassData, 1<<20)
@@ -166,7 +167,7 @@ func TestSlowReceiverPausesItsSender(t *testing.T) {
 func TestSessionNeedsAHandshakeAndEndsWithARestart(t *testing.T) {
 	w := newTestWorld()
 	require.False(t, w.getNetwork("a").HasSession("b"))
-	require.Greater(t, w.measureLatency("a", "b", platform.ClassUrgent), 2*testRoundTripTime)
+	require.Greater(t, w.measureLatency("a", "b", platform.ClassUrgent), testRoundTripTime*3/2)
 	require.Less(t, w.measureLatency("b", "a", platform.ClassUrgent), testRoundTripTime)
 
 	w.Host("b").Crash()
@@ -187,6 +188,46 @@ func TestRaisedCPULimitAppliesToPendingWork(t *testing.T) {
 	w.RunFor(time.Second)
 	w.Host("b").CPULimit = 0
 	require.Less(t, w.measureLatency("a", "b", platform.ClassUrgent), 2*testRoundTripTime)
+}
+
+func TestTimersOfABusyHostAreLate(t *testing.T) {
+	for _, hasTransport := range []bool{false, true} {
+		w := newTestWorld()
+		w.Link.HasTransport = hasTransport
+		w.measureLatency("a", "b", platform.ClassData)
+		w.Host("b").MessageTime = 30 * time.Millisecond
+		for range 100 {
+			w.sendBytes("a", "b", platform.ClassData, 100)
+		}
+		w.RunFor(time.Second)
+		clock, lateness := w.Host("b").Env().Clock, time.Duration(0)
+		deadline := clock.Now() + time.Millisecond
+		clock.AfterFunc(time.Millisecond, func() { lateness = clock.Now() - deadline })
+		w.RunFor(time.Second)
+		require.Positive(t, lateness)
+		require.LessOrEqual(t, lateness, 2*w.Host("b").MessageTime, "a timer does not wait for the whole backlog")
+	}
+}
+
+func TestSeedReproducesTheTransport(t *testing.T) {
+	runWorld := func() Traffic {
+		w := newTestWorld()
+		w.Link.Loss, w.Link.Jitter = 0.1, 10*time.Millisecond
+		for round := range 40 {
+			for _, from := range w.Hosts() {
+				for _, to := range w.Hosts() {
+					w.sendBytes(from.Name, to.Name, platform.Class(1+round%3), 20_000)
+				}
+			}
+			if w.Host("c").Fade(w.DrawDuration(time.Second)); round%10 == 0 {
+				w.Host("b").Crash()
+				w.Host("b").Start()
+			}
+			w.RunFor(w.DrawDuration(time.Second))
+		}
+		return w.Traffic()
+	}
+	require.Equal(t, runWorld(), runWorld())
 }
 
 func TestDeliveryAndUplinkDescribeTheQueues(t *testing.T) {

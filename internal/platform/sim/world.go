@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"net/netip"
 	"time"
 
 	"furrow.example/furrow/internal/platform"
@@ -36,6 +37,7 @@ type World struct {
 	logHandler slog.Handler
 	traffic    Traffic
 	router     *mesh.Router
+	addresses  addressBook
 }
 
 // NewWorld returns a world without hosts whose links take 20 ms and lose nothing.
@@ -46,6 +48,7 @@ func NewWorld(seed uint64) *World {
 		hosts:      map[string]*Host{},
 		blocked:    map[route]bool{},
 		isolated:   map[string]bool{},
+		addresses:  addressBook{entries: map[string]addressEntry{}, names: map[netip.AddrPort]string{}},
 		logHandler: slog.DiscardHandler,
 	}
 }

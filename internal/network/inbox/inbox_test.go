@@ -1,4 +1,4 @@
-package transport
+package inbox
 
 import (
 	"testing"
@@ -6,14 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"furrow.example/furrow/internal/model/ident"
-	"furrow.example/furrow/internal/network/congestion"
 	"furrow.example/furrow/internal/platform"
 )
 
 // manualLoop records the posted events. It asks an event to yield from yieldTime.
 type manualLoop struct {
-	Loop
 	now, yieldTime time.Duration
 	events         []func()
 }
@@ -24,13 +21,13 @@ func (l *manualLoop) ShouldYield() bool  { return l.now >= l.yieldTime }
 
 func TestSlowHandlersYieldToTheEventLoop(t *testing.T) {
 	loop := &manualLoop{}
-	queue, handledCount := newInbox(loop), 0
-	queue.handlers[platform.ServiceLog] = func(ident.Member, []byte) {
+	handledCount := 0
+	queue := New(loop, func(Message) {
 		handledCount++
 		loop.now += time.Millisecond
-	}
+	})
 	for range 5 {
-		queue.push(delivery{service: platform.ServiceLog}, platform.ClassData, congestion.ConvertTime(loop.now))
+		queue.Push(Message{}, platform.ClassData)
 	}
 	for index, expectedCount := range []int{2, 4, 5} {
 		loop.yieldTime = loop.now + 2*time.Millisecond
@@ -42,14 +39,14 @@ func TestSlowHandlersYieldToTheEventLoop(t *testing.T) {
 
 func TestQueueDelayFollowsUrgentMessages(t *testing.T) {
 	loop := &manualLoop{yieldTime: time.Hour}
-	queue := newInbox(loop)
+	queue := New(loop, func(Message) {})
 	measureAfterBurst := func(class platform.Class, delay time.Duration) time.Duration {
 		for range 300 {
-			queue.push(delivery{}, class, congestion.ConvertTime(loop.now))
+			queue.Push(Message{}, class)
 		}
 		loop.now += delay
 		queue.dispatchMessages()
-		return queue.urgentDelay
+		return queue.GetUrgentDelay()
 	}
 	require.Zero(t, measureAfterBurst(platform.ClassData, time.Second))
 	require.Greater(t, measureAfterBurst(platform.ClassUrgent, time.Second), 900*time.Millisecond)
@@ -58,16 +55,16 @@ func TestQueueDelayFollowsUrgentMessages(t *testing.T) {
 
 func TestInboxDelayIsTheAgeOfTheOldestRegularMessage(t *testing.T) {
 	loop := &manualLoop{yieldTime: time.Hour}
-	box := newInbox(loop)
-	box.push(delivery{}, platform.ClassUrgent, congestion.ConvertTime(loop.now))
+	box := New(loop, func(Message) {})
+	box.Push(Message{}, platform.ClassUrgent)
 	loop.now += time.Second
-	require.Zero(t, box.measureRegularDelay())
+	require.Zero(t, box.MeasureRegularDelay())
 
 	for range 2 {
-		box.push(delivery{}, platform.ClassData, congestion.ConvertTime(loop.now))
+		box.Push(Message{}, platform.ClassData)
 		loop.now += time.Second
 	}
-	require.Equal(t, 2*time.Second, box.measureRegularDelay())
+	require.Equal(t, 2*time.Second, box.MeasureRegularDelay())
 	box.dispatchMessages()
-	require.Zero(t, box.measureRegularDelay())
+	require.Zero(t, box.MeasureRegularDelay())
 }
