@@ -12,6 +12,8 @@ const (
 	capacityDoublingTime = 10 * time.Second
 	// capacityDecay lowers the peak rate in each interval with both overflow and a standing queue.
 	capacityDecay = 0.75
+	// drainFactor lowers the limit in each interval with a standing queue alone, down to minDrainShare of the peak rate.
+	drainFactor, minDrainShare = 0.85, 0.5
 	// rateBurst is how far a sender may run ahead of the rate. Twice that fits in the queue of a radio.
 	rateBurst = 25 * time.Millisecond
 )
@@ -31,6 +33,8 @@ type capacity struct {
 	interval       time.Duration
 	ackedBytes     int
 	bestDelayRatio float64
+	// bestSample is the round-trip time that had bestDelayRatio.
+	bestSample time.Duration
 	// hasWaited records that a sender had to wait in this interval.
 	hasWaited bool
 
@@ -42,13 +46,20 @@ type capacity struct {
 	busyUntil time.Time
 }
 
-func (c *capacity) recordAck(now time.Time, roundTripTime time.Duration, delayRatio float64, ackedBytes int) {
+func (c *capacity) recordAck(now time.Time, roundTripTime, sample time.Duration, delayRatio float64, ackedBytes int) {
 	if now.Sub(c.intervalStart) >= c.interval {
 		c.finishInterval(now)
 		c.interval = max(roundTripTime, minRateInterval)
 	}
 	c.ackedBytes, c.recentAckedBytes = c.ackedBytes+ackedBytes, c.recentAckedBytes+ackedBytes
-	c.bestDelayRatio = max(c.bestDelayRatio, delayRatio)
+	if delayRatio > c.bestDelayRatio {
+		c.bestDelayRatio, c.bestSample = delayRatio, sample
+	}
+}
+
+// hasStandingQueue reports whether every packet of the interval has exceeded its target by more than the airtime of one.
+func (c *capacity) hasStandingQueue() bool {
+	return c.bestSample.Seconds()*(1-c.bestDelayRatio)*c.peakRate > packetBytes
 }
 
 func (c *capacity) finishInterval(now time.Time) {
@@ -62,6 +73,10 @@ func (c *capacity) finishInterval(now time.Time) {
 		limit = peakRate * c.computeForgettingFactor(now)
 	case limit > maxWindow/minRateInterval.Seconds():
 		limit = 0
+	case limit > 0 && c.hasStandingQueue():
+		// The minimal windows of a few paths keep a slow link's queue full. If it did not drain, their baselines would
+		// take it for the length of the path, and the next overflow for radio noise.
+		limit = max(min(limit, peakRate)*drainFactor, min(limit, peakRate*minDrainShare))
 	case c.hasWaited:
 		limit = max(limit, ackedRate*min(c.bestDelayRatio, maxGrowthFactor))
 	}

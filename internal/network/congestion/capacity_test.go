@@ -12,7 +12,7 @@ func TestLimitStartsAtTheAcknowledgedRateAndIsForgotten(t *testing.T) {
 	const ackedBytes = 20 * packetBytes
 	var c capacity
 	now := time.Unix(0, 0)
-	c.recordAck(now, minRateInterval, 1, ackedBytes)
+	c.recordAck(now, minRateInterval, minRateInterval, 1, ackedBytes)
 	require.False(t, c.addOverflow(2*packetBytes), "random loss")
 	require.True(t, math.IsInf(c.computeRate(now), 1))
 
@@ -22,10 +22,10 @@ func TestLimitStartsAtTheAcknowledgedRateAndIsForgotten(t *testing.T) {
 	require.InEpsilon(t, ackedRate, c.computeRate(now), 0.01)
 
 	now = now.Add(2 * capacityDoublingTime)
-	c.recordAck(now, minRateInterval, 1, packetBytes)
+	c.recordAck(now, minRateInterval, minRateInterval, 1, packetBytes)
 	require.InEpsilon(t, 4*ackedRate, c.computeRate(now), 0.01)
 
 	now = now.Add(24 * time.Hour)
-	c.recordAck(now, minRateInterval, 1, packetBytes)
+	c.recordAck(now, minRateInterval, minRateInterval, 1, packetBytes)
 	require.True(t, math.IsInf(c.computeRate(now), 1))
 }

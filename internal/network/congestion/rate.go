@@ -77,3 +77,7 @@ func (p *Path) detectOverflow(lostBytes int, latestRTT time.Duration) {
 		u.overflowedPath, u.overflowTime = p, now
 	}
 }
+
+func (u *Uplink) hasOverflowedRecently(now time.Time) bool {
+	return u.overflowedPath != nil && now.Sub(u.overflowTime) < overflowMemory
+}

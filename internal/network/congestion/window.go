@@ -12,6 +12,9 @@ const (
 	heavyLossFraction = 0.15
 	lossSampleBytes   = 64 * packetBytes
 
+	// For overflowMemory after an overflow, delay is taken for a queue and not for a longer path.
+	overflowMemory = 3 * time.Second
+
 	// The limits of the factor by which a window changes in one round.
 	maxGrowthFactor = 2
 	minShrinkFactor = 0.25
@@ -112,7 +115,7 @@ func (w *window) scale(factor float64) {
 }
 
 func (w *window) hasOverflowedRecently(now time.Time) bool {
-	return !w.overflowTime.IsZero() && now.Sub(w.overflowTime) < 3*time.Second
+	return !w.overflowTime.IsZero() && now.Sub(w.overflowTime) < overflowMemory
 }
 
 func (w *window) computePacingDelay(size int, roundTripTime time.Duration) time.Duration {
