@@ -133,6 +133,8 @@ type Result struct {
 	EndsBatch bool
 	// CommitToken is not 0 if the step has callbacks for Instance.RunCommitCallbacks.
 	CommitToken uint64
+	// CallDuration is, in the first result of a call, how long the call has run. It excludes the waits for the event loop.
+	CallDuration time.Duration
 }
 
 // RepeatsTimer reports whether the only timer change of r sets the timer name without a delay.

@@ -22,6 +22,8 @@ type dispatcher interface {
 	startWatchdog(expire func(error)) watchdog
 	// getTime measures the duration of calls.
 	getTime() time.Time
+	// measureCall returns the duration of the running call, which has started at startTime.
+	measureCall(startTime time.Time) time.Duration
 	// getTimeSimulator returns a function that lengthens the running call, or nil if calls take real time.
 	getTimeSimulator() func(time.Duration)
 }
@@ -144,7 +146,7 @@ func (i *instance) Process(steps []Step, done func([]Result, error)) {
 
 // processBatch blocks. callOnLoop is nil unless the task is keyed.
 func (i *instance) processBatch(steps []Step, callOnLoop loopCaller, done func([]Result, error)) {
-	collector := &resultCollector{results: make([]Result, 0, len(steps))}
+	collector, startTime := &resultCollector{results: make([]Result, 0, len(steps))}, i.dispatcher.getTime()
 	finish := func(err error) (hasFailed bool) {
 		results, isFirst := collector.takeResults()
 		if len(results) == len(steps) || len(results) > 0 && results[len(results)-1].EndsBatch { // A timeout after the last result has no step to fail.
@@ -153,6 +155,9 @@ func (i *instance) processBatch(steps []Step, callOnLoop loopCaller, done func([
 		if isFirst {
 			for err == nil && len(results) < len(steps) {
 				results = append(results, Result{IsSkipped: true})
+			}
+			if len(results) > 0 {
+				results[0].CallDuration = i.dispatcher.measureCall(startTime)
 			}
 			i.postCallback(func() { done(results, err) })
 		}

@@ -57,6 +57,10 @@ func (l *simulatedDispatcher) getTime() time.Time {
 	return time.Unix(0, int64(l.clock.Now()+l.workTime))
 }
 
+func (l *simulatedDispatcher) measureCall(time.Time) time.Duration {
+	return simulatedCallTime + l.workTime
+}
+
 func (l *simulatedDispatcher) getTimeSimulator() func(time.Duration) {
 	return func(duration time.Duration) { l.workTime += duration }
 }

@@ -51,6 +51,8 @@ func (w *worker) runOnLoop(callback func()) { w.post(callback) }
 
 func (*worker) getTime() time.Time { return time.Now() }
 
+func (*worker) measureCall(startTime time.Time) time.Duration { return time.Since(startTime) }
+
 func (*worker) getTimeSimulator() func(time.Duration) { return nil }
 
 func (w *worker) runInOrder(call func()) {

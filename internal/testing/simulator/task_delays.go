@@ -53,7 +53,15 @@ func (i *delayingInstance) runAfter(delay time.Duration, call func()) {
 }
 
 func (i *delayingInstance) Process(steps []executor.Step, done func([]executor.Result, error)) {
-	i.runAfter(i.stepTime*time.Duration(len(steps)), func() { i.Instance.Process(steps, done) })
+	delay := i.stepTime * time.Duration(len(steps))
+	i.runAfter(delay, func() {
+		i.Instance.Process(steps, func(results []executor.Result, err error) {
+			if len(results) > 0 {
+				results[0].CallDuration += delay
+			}
+			done(results, err)
+		})
+	})
 }
 
 func (i *delayingInstance) Close() {

@@ -61,7 +61,6 @@ type callResults struct {
 
 // callHandler passes onReturn the results of calls. If the instance had ended before them, it calls done instead.
 func (o *codeOperator) callHandler(calls []executor.Step, done func(Outcome), onReturn func(callResults)) {
-	startTime := o.Env.Clock.Now()
 	o.instance.Process(calls, func(results []executor.Result, err error) {
 		if errors.Is(err, executor.ErrEndedWhileIdle) {
 			done(Outcome{Err: err})
@@ -69,7 +68,11 @@ func (o *codeOperator) callHandler(calls []executor.Step, done func(Outcome), on
 		}
 		o.Env.ScheduleAdvance()
 		err = o.isolateFailedGroup(o.instance.Traits.Batch, calls, len(results), err)
-		onReturn(callResults{calls: calls, results: results, err: err, handlerTime: o.Env.Clock.Now() - startTime})
+		returned := callResults{calls: calls, results: results, err: err}
+		if len(results) > 0 { // With the waits for the loop, a busy node would take more checkpoints and smaller batches.
+			returned.handlerTime = results[0].CallDuration
+		}
+		onReturn(returned)
 	})
 }
 
