@@ -88,6 +88,25 @@ func TestPeersShareAnUplinkAndADownlink(t *testing.T) {
 	require.InDelta(t, 0.9, inbound.measureUtilization("a"), 0.1)
 }
 
+func TestSeveralFlowsFillANarrowUplinkWithoutOverflow(t *testing.T) {
+	const duration = 30 * time.Second
+	for _, bytesPerSecond := range []int64{32 << 10, 64 << 10, 100_000} {
+		w, names := newTestWorld(), []string{"b", "c", "d"}
+		for _, name := range names {
+			w.measureLatency("a", name, platform.ClassData)
+		}
+		w.Link.BytesPerSecond = bytesPerSecond
+		for _, name := range names {
+			w.sendBytes("a", name, platform.ClassData, 4<<20)
+		}
+		w.RunFor(3 * time.Second)
+		initialBytes := w.Traffic().WireByteCount
+		w.RunFor(duration)
+		offeredLoad := float64(w.Traffic().WireByteCount-initialBytes) / duration.Seconds() / float64(bytesPerSecond)
+		require.InDelta(t, 0.95, offeredLoad, 0.15, "bytesPerSecond=%d", bytesPerSecond)
+	}
+}
+
 func TestHigherClassesPassABacklog(t *testing.T) {
 	w := newTestWorld()
 	w.sendBytes("a", "b", platform.ClassBulk, 8<<20)
@@ -172,7 +191,7 @@ func TestSessionNeedsAHandshakeAndEndsWithARestart(t *testing.T) {
 
 	w.Host("b").Crash()
 	w.Host("b").Start()
-	require.InDelta(t, 4*testRoundTripTime, w.measureLatency("a", "b", platform.ClassUrgent), float64(testRoundTripTime))
+	require.InDelta(t, testRoundTripTime*5/2, w.measureLatency("a", "b", platform.ClassUrgent), float64(testRoundTripTime/2))
 
 	w.getNetwork("a").EnsureSession("c")
 	w.RunFor(time.Second)

@@ -110,8 +110,9 @@ func TestDelayAndFadesInvolveNoThirdNode(t *testing.T) {
 
 	// The event loop of b is seconds behind, but its transport acknowledges.
 	c.networks["a"].SetTimeScale(timescale.Scale{})
-	c.Host("b").MessageTime = 2 * time.Second
+	c.Host("b").MessageTime = 2 * sendInterval
 	c.sendMessages(30 * time.Second)
+	require.Greater(t, c.networks["b"].InboxDelay(), 10*time.Second)
 	require.Equal(t, []string{"b"}, c.contactedNames)
 }
 

@@ -9,6 +9,7 @@ import (
 	"furrow.example/furrow/internal/base/backoff"
 	"furrow.example/furrow/internal/base/timescale"
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/network/transport"
 	"furrow.example/furrow/internal/node"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
 	"furrow.example/furrow/internal/platform"
@@ -17,7 +18,7 @@ import (
 // This file and clients.go stand in for the packages client and api, which need goroutines. They have the same routing,
 // timeouts and windows.
 const (
-	clientService     platform.Service = 255
+	clientService     platform.Service = transport.ServiceCount - 1
 	smallMessageBytes                  = 40
 	maxBatchBytes                      = 128 << 10
 	keepaliveInterval                  = 250 * time.Millisecond
