@@ -99,6 +99,7 @@ func TestReplayRepeatsDeterminants(t *testing.T) {
 	step.Records = first[0].Records
 	replayed, err := processSteps(t, handler, step)
 	require.NoError(t, err)
+	replayed[0].CallDuration = first[0].CallDuration
 	require.Equal(t, first, replayed)
 	require.EqualValues(t, 1, sensorValue)
 }

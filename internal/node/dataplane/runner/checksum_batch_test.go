@@ -52,7 +52,11 @@ func (l slowChecksumLauncher) Process(steps []executor.Step, done func([]executo
 				break
 			}
 		}
-		l.clock.AfterFunc(time.Duration(len(steps))*stepDuration+checksumDuration, func() { done(results, err) })
+		delay := time.Duration(len(steps))*stepDuration + checksumDuration
+		if len(results) > 0 {
+			results[0].CallDuration += delay
+		}
+		l.clock.AfterFunc(delay, func() { done(results, err) })
 	})
 }
 
