@@ -27,7 +27,7 @@ const (
 
 var chunkStream = platform.Stream{Space: platform.SpaceChunk}
 
-// treeCluster is a cluster on the model of the real transport. It counts the bytes of the chunk store's messages.
+// treeCluster is a cluster on the real transport. It counts the bytes of the chunk store's messages.
 type treeCluster struct {
 	*simulator.Cluster
 	t                        *testing.T

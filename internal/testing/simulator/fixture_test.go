@@ -31,7 +31,7 @@ func formatChain(name string) string {
 	return "name: " + name + "\nstages:\n- {name: source, handler: identity}\n- {name: sink, inputs: [source], handler: identity}"
 }
 
-// newTransportLink returns simulator.RadioLink with 20 Mbit/s and the model of the real transport.
+// newTransportLink returns simulator.RadioLink with 20 Mbit/s and the real transport.
 func newTransportLink() sim.Link {
 	link := simulator.RadioLink
 	link.BytesPerSecond, link.HasTransport = 2_500_000, true

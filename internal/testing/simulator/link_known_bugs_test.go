@@ -14,28 +14,32 @@ import (
 	"furrow.example/furrow/internal/testing/simulator"
 )
 
-func startChainOnLink(t *testing.T, link sim.Link) *chain {
-	cluster, err := simulator.StartCluster(simulator.Options{Seed: 1, NodeCount: 5, Link: link})
+func startChainOnLink(t *testing.T, seed uint64, link sim.Link) *chain {
+	cluster, err := simulator.StartCluster(simulator.Options{Seed: seed, NodeCount: 5, Link: link})
 	require.NoError(t, err)
 	return addChain(t, cluster, "chain")
 }
 
 func TestLargeMessagesOnEqualNarrowLinksDegradeNoNode(t *testing.T) {
 	t.Parallel()
-	c := startChainOnLink(t, sim.Link{Delay: 60 * time.Millisecond, Jitter: 15 * time.Millisecond, Loss: 0.02, BytesPerSecond: 62_500, HasTransport: true})
-	eventCounts := c.countEvents()
-	messages := []gateway.Message{{Payload: make([]byte, 300<<10)}}
-	for index := range 3 { // Unlike the simulated producer, this one never repeats a message.
-		c.Node(c.getOwner(c.source)).Gateway.Publish(c.source, fmt.Sprint("large", index), 1, nil, messages, func(gateway.ProducerPosition, error) {})
-		c.World.RunFor(40 * time.Second)
+	degradedCount := 0
+	for seed := range uint64(10) { // About every second run shows the bug.
+		c := startChainOnLink(t, seed+1, sim.Link{Delay: 60 * time.Millisecond, Jitter: 15 * time.Millisecond, Loss: 0.02, BytesPerSecond: 62_500, HasTransport: true})
+		eventCounts := c.countEvents()
+		messages := []gateway.Message{{Payload: make([]byte, 300<<10)}}
+		for index := range 3 { // Unlike the simulated producer, this one never repeats a message.
+			c.Node(c.getOwner(c.source)).Gateway.Publish(c.source, fmt.Sprint("large", index), 1, nil, messages, func(gateway.ProducerPosition, error) {})
+			c.World.RunFor(40 * time.Second)
+		}
+		require.Len(t, c.consumer.Results, len(c.published)+3)
+		degradedCount += eventCounts["node degraded"]
 	}
-	require.Len(t, c.consumer.Results, len(c.published)+3)
-	knownbug.ExpectFailure(t, "OTHER-38", eventCounts["node degraded"] == 0)
+	knownbug.ExpectFailure(t, "OTHER-38", degradedCount == 0)
 }
 
 func TestLongRoundTripKeepsTheWindowsOfAFastLink(t *testing.T) {
 	t.Parallel()
-	c := startChainOnLink(t, sim.Link{Delay: 120 * time.Millisecond, Loss: 0.02, BytesPerSecond: 2_500_000, HasTransport: true})
+	c := startChainOnLink(t, 1, sim.Link{Delay: 120 * time.Millisecond, Loss: 0.02, BytesPerSecond: 2_500_000, HasTransport: true})
 	c.publish(20, 40<<10)
 	c.requireDelivery()
 	uplink := c.Node(c.getOwner(c.source)).Env.Network.MeasureUplink()

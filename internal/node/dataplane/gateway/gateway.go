@@ -95,7 +95,8 @@ func (g *Gateway) SelectConsumerNodes(task ident.TaskID, clientCell string) (pre
 	if g.isSecondStandbyNearer(record, clientCell) {
 		return record.SecondStandby, record.Standby
 	}
-	return g.orderNodes(record, g.logs.IsKnownReplica(task, record.Standby))
+	// A degraded standby may be too far behind to learn that it has been replaced.
+	return g.orderNodes(record, g.logs.IsKnownReplica(task, record.Standby) && !g.control.State().IsDegraded(record.Standby))
 }
 
 func (g *Gateway) orderNodes(record *controlstate.Task, prefersStandby bool) (preferred, fallback string) {
