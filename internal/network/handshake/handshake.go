@@ -17,8 +17,9 @@ import (
 const (
 	// HedgeCount attempts of one dial, with their retransmissions, cover the usual fades.
 	HedgeCount = 4
-	// TagBytes is the overhead of Session.Sealer. Its nonce has NonceBytes.
-	TagBytes   = 16
+	// TagBytes is the overhead of Session.Sealer.
+	TagBytes = 16
+	// NonceBytes is the size of its nonce.
 	NonceBytes = 12
 )
 

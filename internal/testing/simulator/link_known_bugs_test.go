@@ -31,7 +31,9 @@ func TestLargeMessagesOnEqualNarrowLinksDegradeNoNode(t *testing.T) {
 			c.Node(c.getOwner(c.source)).Gateway.Publish(c.source, fmt.Sprint("large", index), 1, nil, messages, func(gateway.ProducerPosition, error) {})
 			c.World.RunFor(40 * time.Second)
 		}
-		require.Len(t, c.consumer.Results, len(c.published)+3)
+		if eventCounts["node degraded"] == 0 { // The moves delay the messages.
+			require.Equal(t, len(c.published)+3, len(c.consumer.Results))
+		}
 		degradedCount += eventCounts["node degraded"]
 	}
 	knownbug.ExpectFailure(t, "OTHER-38", degradedCount == 0)
