@@ -75,16 +75,16 @@ var takeoverCatalog = []defect{
 	},
 	{
 		name:     "P3 reach a local verdict while an observer hears the suspect",
-		file:     detectorDirectory + "/local_decider.go",
-		original: "!current.isUnanimous(now) || ",
-		mutated:  "",
+		file:     detectorDirectory + "/investigation.go",
+		original: "i.countAccusers(now) >= i.observerCount",
+		mutated:  "true",
 		check:    check{detectorDirectory, "TestNoLocalVerdictWhileOneObserverHearsSuspect", "Should be false"},
 	},
 	{
 		name:     "P3 reach a local verdict without an accuser in the suspect's cell",
-		file:     detectorDirectory + "/local_decider.go",
-		original: "!d.isAccusedInOwnCell(current) || ",
-		mutated:  "",
+		file:     detectorDirectory + "/investigation.go",
+		original: "(!state.HasGeography() || ",
+		mutated:  "(true || ",
 		check:    check{detectorDirectory, "TestNoLocalVerdictOnAMeshWithoutAnAccuserInTheCell", "Should be empty"},
 	},
 }

@@ -41,6 +41,16 @@ func listDependents(state *controlstate.State, name string, hasFailed bool) (nam
 	return names
 }
 
+// listSecondStandbys returns those of the tasks whose owner or standby is the named node. Each takes over if both fail.
+func listSecondStandbys(state *controlstate.State, name string) (names []string) {
+	for _, task := range slices.Concat(state.TasksOwnedBy(name), state.TasksWithStandby(name)) {
+		if task.SecondStandby != "" {
+			names = append(names, task.SecondStandby)
+		}
+	}
+	return names
+}
+
 // listUpstreamOwners returns the owners of the inputs of the tasks that standby would take over from suspect, which
 // usually follows their logs.
 func listUpstreamOwners(state *controlstate.State, suspect, standby string) (names []string) {

@@ -46,7 +46,7 @@ func (c suspectCensus) suggestsFailedRoutes() bool {
 func (d *decider) requestProbesIfDue(current *investigation, now time.Duration, limits thresholds) {
 	if !d.state.HasProtocol4() || !current.areReportsDue(now, limits) || now < current.nextRequestAt ||
 		d.health.hasVoterVerdict(current.node.Member.Name) ||
-		len(current.accusations) >= current.observerCount && !d.majority.lacksSeveralVoters(now) {
+		len(current.accusations) >= current.observerCount && !d.majority.lacksSeveralVoters(now) || d.isDecidedLocally(current, now) {
 		return
 	}
 	suspect := current.node.Member
@@ -70,6 +70,11 @@ func (d *decider) requestProbesIfDue(current *investigation, now time.Duration, 
 			current.earliestVerdictAt -= current.getRankDelay(limits) // It has passed before the suspicion.
 		}
 	}
+}
+
+// isDecidedLocally reports whether the evidence suffices for the suspect's standbys, so that waiting would prevent no failover.
+func (d *decider) isDecidedLocally(current *investigation, now time.Duration) bool {
+	return current.hasLocalDeciders && current.isConclusive(d.state, now)
 }
 
 // handleProbeRequest keeps no state: the probe and its reply name the requester.

@@ -201,9 +201,15 @@ func (i *investigation) isWaiting(now time.Duration, limits thresholds) bool {
 	return i.hasLocalDeciders && !i.isAccused && now-i.openedAt < limits.timeout
 }
 
-// isUnanimous reports whether every observer of the suspect is reporting it.
-func (i *investigation) isUnanimous(now time.Duration) bool {
-	return i.observerCount > 0 && i.countAccusers(now) >= i.observerCount
+// isConclusive reports whether every observer of the suspect is reporting it. On a mesh, one of them must share its cell,
+// because one failed link can hide it from all others.
+func (i *investigation) isConclusive(state *controlstate.State, now time.Duration) bool {
+	isInOwnCell := func(report accusation) bool {
+		accuser, found := state.Node(report.accuser)
+		return found && state.ShareCell(accuser, i.node)
+	}
+	isUnanimous := i.observerCount > 0 && i.countAccusers(now) >= i.observerCount
+	return isUnanimous && (!state.HasGeography() || slices.ContainsFunc(i.accusations, isInOwnCell))
 }
 
 // supportsAnnouncement reports whether the suspect's standbys should prepare their takeovers, which costs each a claim and a

@@ -134,7 +134,7 @@ func (d *localDecider) advanceInvestigation(current *investigation, now time.Dur
 	}
 	hasProbed := current.firstProbeAt != 0 && now-current.firstProbeAt >= limits.responseTime+limits.jitterAllowance+limits.probeInterval
 	switch {
-	case !current.isUnanimous(now) || !d.isAccusedInOwnCell(current) || d.mayBeRecovering(current, now):
+	case !current.isConclusive(d.state, now) || d.mayBeRecovering(current, now):
 	case hasProbed && current.supportsVerdict(now, limits):
 		current.phase, current.closeAt = phaseDecided, now+limits.timeout
 		d.env.Logger.Info("node failed", "node", current.node.Member.Name)
@@ -143,14 +143,6 @@ func (d *localDecider) advanceInvestigation(current *investigation, now time.Dur
 		current.isImminent = true
 		d.announceHealth(current, Suspected)
 	}
-}
-
-// isAccusedInOwnCell is false on a mesh unless an accuser shares the suspect's cell. One failed link can hide it from all others.
-func (d *localDecider) isAccusedInOwnCell(current *investigation) bool {
-	return !d.state.HasGeography() || slices.ContainsFunc(current.accusations, func(report accusation) bool {
-		accuser, found := d.state.Node(report.accuser)
-		return found && d.state.ShareCell(accuser, current.node)
-	})
 }
 
 // handleProbe tells all local deciders of this node that it is alive. Whichever probe first passes the end of a fade thus
@@ -174,6 +166,9 @@ func (d *localDecider) announceHealth(current *investigation, health Health) {
 		recipients = listDependents(d.state, name, true)
 	} else if current.phase == phaseDecided || current.isImminent {
 		recipients = listUpstreamOwners(d.state, name, d.env.Self.Name)
+	}
+	if !current.isSecondary {
+		recipients = append(recipients, listSecondStandbys(d.state, name)...)
 	}
 	d.health.announceNotice(d.env, notice, recipients)
 }

@@ -13,7 +13,7 @@ func (s *Scheduler) WatchSuccessions(listener func(record, expected *controlstat
 	s.successor.listeners = append(s.successor.listeners, listener)
 }
 
-// successor plans the failovers of the tasks whose standby this node is.
+// successor plans the failovers of the tasks whose standby or second standby this node is.
 //
 // It computes the plan for all tasks of the suspect, as its other standbys and the voters do, and keeps its own steps. So
 // they spread the next standbys without a message, and a voter's assignment normally equals the successor's own.
@@ -38,9 +38,11 @@ func (s *successor) handleHealth(name string, health detector.Health) {
 		if !s.state.HasProtocol4() || s.env.Budget.IsBehind() {
 			return
 		}
-		s.prepared[name] = s.planAssignments(name)
-		for _, assign := range s.prepared[name] {
-			s.prepareTakeover(assign, false)
+		for _, owner := range s.listAffectedOwners(name) {
+			s.prepared[owner] = s.planAssignments(owner)
+			for _, assign := range s.prepared[owner] {
+				s.prepareTakeover(assign, false)
+			}
 		}
 	case detector.Failed:
 		s.env.Clock.AfterFunc(0, func() { delete(s.prepared, name) }) // A local verdict uses it first.
@@ -49,25 +51,47 @@ func (s *successor) handleHealth(name string, health detector.Health) {
 	}
 }
 
-func (s *successor) takeOverTasks(owner string) {
-	assignments, isPrepared := s.prepared[owner]
-	if !isPrepared {
-		assignments = s.planAssignments(owner)
+// listAffectedOwners returns the named node, and the silent owners of the tasks for which this node succeeds it as standby.
+func (s *successor) listAffectedOwners(name string) []string {
+	owners := []string{name}
+	for _, task := range s.state.TasksWithSecondStandby(s.env.Self.Name) {
+		if owner := task.Owner.Name; task.Standby == name && s.detector.Health(owner) != detector.Alive && !slices.Contains(owners, owner) {
+			owners = append(owners, owner)
+		}
 	}
-	for _, assign := range assignments {
-		if record, expected, isCurrent := s.predictAssignment(assign); isCurrent {
-			for _, listener := range s.listeners {
-				listener(record, expected)
+	return owners
+}
+
+func (s *successor) takeOverTasks(failed string) {
+	for _, owner := range s.listAffectedOwners(failed) {
+		assignments, isPrepared := s.prepared[owner]
+		if !isPrepared {
+			assignments = s.planAssignments(owner)
+		}
+		for _, assign := range assignments {
+			if record, expected, isCurrent := s.predictAssignment(assign); isCurrent && s.isNextOwner(record, detector.Failed) {
+				for _, listener := range s.listeners {
+					listener(record, expected)
+				}
 			}
 		}
 	}
 }
 
+// isNextOwner reports whether this node is a standby of task, and each node before it has minHealth or a worse one.
+func (s *successor) isNextOwner(task *controlstate.Task, minHealth detector.Health) bool {
+	self := s.env.Self.Name
+	return s.detector.Health(task.Owner.Name) >= minHealth &&
+		(task.Standby == self || task.SecondStandby == self && s.detector.Health(task.Standby) >= minHealth)
+}
+
 // planAssignments returns the steps of the failover of owner that promote this node from standby.
 func (s *successor) planAssignments(owner string) (assignments []controlstate.Assign) {
-	isOwnRole := func(task *controlstate.Task) bool { return task.Standby == s.env.Self.Name && task.Owner.Name == owner }
+	isOwnRole := func(task *controlstate.Task) bool {
+		return task.Owner.Name == owner && s.isNextOwner(task, detector.Suspected)
+	}
 	node, found := s.state.Node(owner)
-	if !found || !slices.ContainsFunc(s.state.TasksOwnedBy(owner), isOwnRole) {
+	if !found || node.Status == controlstate.NodeDown || !slices.ContainsFunc(s.state.TasksOwnedBy(owner), isOwnRole) {
 		return nil
 	}
 	for _, planned := range s.predictFailover(node, func(*controlstate.Task) bool { return false }) {

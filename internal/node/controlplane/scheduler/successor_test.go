@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -26,5 +27,30 @@ func TestVotersAssignWhatTheStandbysHavePlanned(t *testing.T) {
 	for id, expected := range planned {
 		assigned := fleet.getTask(id)
 		require.Equal(t, []string{expected.Owner.Name, expected.Standby}, []string{assigned.Owner.Name, assigned.Standby})
+	}
+}
+
+func TestSecondStandbySucceedsOnlyAfterTheVerdictsOnOwnerAndStandby(t *testing.T) {
+	t.Parallel()
+	for _, losesStandby := range []bool{false, true} {
+		fleet := startSurveyFleet(t, 1)
+		tasks := fleet.listTasks()
+		task := tasks[slices.IndexFunc(tasks, func(task *controlstate.Task) bool { return task.SecondStandby != "" })]
+		var successors []string
+		for name, scheduler := range fleet.schedulers {
+			scheduler.WatchSuccessions(func(_, expected *controlstate.Task) {
+				if expected.ID == task.ID {
+					successors = append(successors, name)
+				}
+			})
+		}
+		expected := task.Standby
+		if fleet.Disconnect(task.Owner.Name); losesStandby {
+			fleet.Disconnect(task.Standby)
+			expected = task.SecondStandby
+		}
+		fleet.waitUntil(time.Second, func() bool { return fleet.getTask(task.ID).Owner != task.Owner })
+		require.Equal(t, []string{expected}, successors)
+		require.Equal(t, expected, fleet.getTask(task.ID).Owner.Name)
 	}
 }

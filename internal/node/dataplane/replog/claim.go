@@ -25,7 +25,8 @@ type claim struct {
 	// isLocal means that only a local decider has reached that verdict.
 	isLocal bool
 	// isRepeated means that this node has run the task on an earlier claim that expected the same epoch.
-	isRepeated bool
+	isRepeated         bool
+	hasRequestedSuffix bool
 	// expiry withdraws the claim.
 	expiry *platform.Alarm
 }
@@ -130,6 +131,7 @@ func (l *Log) advanceClaim() {
 	}
 	if l.witnesses.isFenceComplete() {
 		l.local.NoteManifest(l.witnesses.latest) // The suspect may have been replaced already.
+		l.requestSuffix()
 	}
 	isReady := func() bool {
 		return l.phase == phaseFencing && l.isPreparing() && l.claim.hasVerdict && l.canTakeOver(l.claim.expected) &&
@@ -171,10 +173,11 @@ func (l *Log) requestAssignment() {
 	})
 }
 
-// withdrawClaims ends the claims on the logs of the named node.
-func (s *Service) withdrawClaims(owner string) {
+// withdrawClaims ends the claims that need the failure of the named node.
+func (s *Service) withdrawClaims(name string) {
 	for _, log := range slices.DeleteFunc(s.listLogs(), func(log *Log) bool { return !log.isPreparing() }) {
-		if log.claim.previous.Owner.Name == owner && !log.claim.hasVerdict {
+		previous := log.claim.previous
+		if (previous.Owner.Name == name || previous.Standby == name) && !log.claim.hasVerdict {
 			log.withdrawClaim()
 		}
 	}

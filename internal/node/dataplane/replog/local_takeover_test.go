@@ -123,3 +123,24 @@ func TestUnassignedSuccessorKeepsItsBallotAndItsWitnesses(t *testing.T) {
 	second.log.witnesses.moveTo(slices.Clone(h.getRecord().Witnesses.Members[:5]))
 	require.Nil(t, second.log.witnesses.next, "the replacement would close the wrong range")
 }
+
+func TestSuccessorWithoutAReplicaGetsTheLastEntriesWithItsClaim(t *testing.T) {
+	t.Parallel()
+	c, first, successor := startWithClaims(t)
+	first.commitEntries(40, 4<<10)
+	first.appendEntries(2, 100)
+	c.RunFor(testRoundTrip * 3 / 4)
+	c.failNodes("n0", "n1")
+	c.RunFor(testRound)
+	first.history.claimOn(successor, "", false)
+	c.RunFor(3 * testRound)
+
+	verdictTime := c.Now()
+	second := first.history.takeOverOn(successor, "")
+	require.LessOrEqual(t, c.Now()-verdictTime, testRound)
+	require.Equal(t, first.log.lastIndex, second.adoptedIndex)
+	require.True(t, second.log.isStoredLocally(second.adoptedIndex-20))
+	require.False(t, second.log.isStoredLocally(second.adoptedIndex-30))
+	second.commitEntries(1, 100)
+	second.requireComplete()
+}

@@ -244,6 +244,10 @@ func (l *Log) handleReply(from ident.Member, message *replogpb.Message) {
 	case *replogpb.Message_WriteReply:
 		l.handleWriteReply(from, body.WriteReply)
 	case *replogpb.Message_ReadReply:
+		if body.ReadReply.GetIsSuffix() {
+			l.storeSuffix(body.ReadReply.GetEntries())
+			return
+		}
 		l.noteTrim(body.ReadReply.GetFirstIndex())
 		l.fetcher.handleReply(from.Name, body.ReadReply.GetEntries())
 	case *replogpb.Message_FenceReplicaReply:

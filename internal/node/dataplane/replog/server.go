@@ -137,6 +137,10 @@ func (s *server) serveRead(origin request, read *replogpb.Read) {
 	if read.GetIsBulk() {
 		class = platform.ClassBulk
 	}
+	if read.GetIsSuffix() {
+		s.serveSuffix(origin, read)
+		return
+	}
 	if !extent.IsValid() || isQueueFull(s.env, origin.from, class) || s.isReplyQueued(servedRead{origin, extent, class}) {
 		return
 	}

@@ -101,6 +101,24 @@ func (r *Replica) Read(extent manifest.Extent, maxBytes int) (entries [][]byte) 
 	return entries
 }
 
+// ReadLast returns the last consecutive entries of epoch that fit in maxBytes, and the index of the first.
+func (r *Replica) ReadLast(epoch uint64, maxBytes int) (firstIndex uint64, entries [][]byte) {
+	for _, extent := range r.holdings.Extents {
+		if extent.Epoch == epoch {
+			firstIndex = max(firstIndex, extent.Last+1)
+		}
+	}
+	for ; firstIndex > 1 && maxBytes > 0; firstIndex-- {
+		data, found := r.Get(epoch, firstIndex-1)
+		if maxBytes -= MeasureEntry(data); !found || maxBytes < 0 {
+			break
+		}
+		entries = append(entries, data)
+	}
+	slices.Reverse(entries)
+	return firstIndex, entries
+}
+
 // MeasureEntry returns what an entry counts against a limit in bytes. It is positive, so that such a limit also bounds
 // the number of entries.
 func MeasureEntry(data []byte) int { return max(len(data), 1) }

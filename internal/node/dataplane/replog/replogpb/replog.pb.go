@@ -738,12 +738,14 @@ func (x *WriteReply) GetRepairWindowBytes() uint32 {
 
 // Read asks for the entries of one creating epoch from first_index to at most last_index.
 type Read struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	EntryEpoch    uint64                 `protobuf:"varint,1,opt,name=entry_epoch,json=entryEpoch,proto3" json:"entry_epoch,omitempty"`
-	FirstIndex    uint64                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
-	LastIndex     uint64                 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	MaxBytes      uint32                 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	IsBulk        bool                   `protobuf:"varint,5,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	EntryEpoch uint64                 `protobuf:"varint,1,opt,name=entry_epoch,json=entryEpoch,proto3" json:"entry_epoch,omitempty"`
+	FirstIndex uint64                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	LastIndex  uint64                 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	MaxBytes   uint32                 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	IsBulk     bool                   `protobuf:"varint,5,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
+	// Asks for the last entries of entry_epoch instead of a range. Nodes below protocol version 4 ignore such a request, whose range is empty.
+	IsSuffix      bool `protobuf:"varint,6,opt,name=is_suffix,json=isSuffix,proto3" json:"is_suffix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -813,12 +815,21 @@ func (x *Read) GetIsBulk() bool {
 	return false
 }
 
+func (x *Read) GetIsSuffix() bool {
+	if x != nil {
+		return x.IsSuffix
+	}
+	return false
+}
+
 // ReadReply has no data if the replica lacks the first requested entry.
 type ReadReply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries *Entries               `protobuf:"bytes,1,opt,name=entries,proto3" json:"entries,omitempty"`
 	// The first index that is not trimmed.
-	FirstIndex    uint64 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	FirstIndex uint64 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// Read.is_suffix.
+	IsSuffix      bool `protobuf:"varint,3,opt,name=is_suffix,json=isSuffix,proto3" json:"is_suffix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -865,6 +876,13 @@ func (x *ReadReply) GetFirstIndex() uint64 {
 		return x.FirstIndex
 	}
 	return 0
+}
+
+func (x *ReadReply) GetIsSuffix() bool {
+	if x != nil {
+		return x.IsSuffix
+	}
+	return false
 }
 
 // FenceReplica makes a replica reject lower epochs and report its Holdings.
@@ -2206,7 +2224,7 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"is_refused\x18\x04 \x01(\bR\tisRefused\x12!\n" +
 	"\fstored_bytes\x18\n" +
 	" \x01(\x03R\vstoredBytes\x12.\n" +
-	"\x13repair_window_bytes\x18\v \x01(\rR\x11repairWindowBytes\"\x9d\x01\n" +
+	"\x13repair_window_bytes\x18\v \x01(\rR\x11repairWindowBytes\"\xba\x01\n" +
 	"\x04Read\x12\x1f\n" +
 	"\ventry_epoch\x18\x01 \x01(\x04R\n" +
 	"entryEpoch\x12\x1f\n" +
@@ -2215,11 +2233,13 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\tmax_bytes\x18\x04 \x01(\rR\bmaxBytes\x12\x17\n" +
-	"\ais_bulk\x18\x05 \x01(\bR\x06isBulk\"a\n" +
+	"\ais_bulk\x18\x05 \x01(\bR\x06isBulk\x12\x1b\n" +
+	"\tis_suffix\x18\x06 \x01(\bR\bisSuffix\"~\n" +
 	"\tReadReply\x123\n" +
 	"\aentries\x18\x01 \x01(\v2\x19.furrow.replog.v1.EntriesR\aentries\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
-	"firstIndex\"1\n" +
+	"firstIndex\x12\x1b\n" +
+	"\tis_suffix\x18\x03 \x01(\bR\bisSuffix\"1\n" +
 	"\fFenceReplica\x12!\n" +
 	"\fwriter_epoch\x18\x01 \x01(\x04R\vwriterEpoch\"a\n" +
 	"\fFenceWitness\x12\x16\n" +
