@@ -14,6 +14,8 @@ const (
 	// A node with fewer than minPeerCount neighbors adds voters.
 	minPeerCount = 5
 	maxPeerCount = 7
+	// With fewer than minCellPeerCount other nodes in its cell, a node asks its usual peers.
+	minCellPeerCount = 2
 	// echoTimeout is the age at which an echo is repeated, because the transport may have dropped it, unless the peer is silent.
 	echoTimeout = time.Second
 )
@@ -72,6 +74,26 @@ func (s *peerSample) choosePeers() {
 		addPeer(name, minPeerCount)
 	}
 	s.peers = chosen
+}
+
+// listRecipients returns the nodes that vote on a report of own. On a mesh, only those in its cell can tell a slow node from a
+// full cell or backhaul link, which delays them too, and which moves would only fill further.
+func (s *peerSample) listRecipients(own *controlstate.Node, hasDiskLag bool) (names []string) {
+	if s.state.HasGeography() && !hasDiskLag {
+		for _, node := range s.state.NodesInCell(own.GetCell()) {
+			if name := node.Member.Name; node != own && node.Status == controlstate.NodeUp && s.env.Network.HasSession(name) && len(names) < minPeerCount {
+				names = append(names, name)
+			}
+		}
+	}
+	if len(names) >= minCellPeerCount {
+		return names
+	}
+	names = nil
+	for _, p := range s.peers {
+		names = append(names, p.node.Member.Name)
+	}
+	return names
 }
 
 func findPeer(peers []*peer, name string) *peer {
