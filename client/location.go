@@ -23,36 +23,64 @@ const (
 )
 
 // location is the cell of a radio mesh in which the client is. Its streams announce that, so that a pipeline runs near
-// its producers, and a consumer reads from the nearest replica. A client measures it only while it uses a stream of a
-// fleet that has cells.
+// its producers, and a consumer reads from the nearest replica. A client measures it only while it produces or consumes,
+// and only if the fleet has cells.
 type location struct {
 	mutex sync.Mutex
 	cell  string
 	// address is the nearest node of the last search.
-	address             string
-	isEnabled, isBusy   bool
+	address   string
+	isEnabled bool
+	// searchEnded is closed at the end of the running search. It is nil without one.
+	searchEnded         chan struct{}
 	interval            time.Duration
 	nextMeasurementTime time.Time
 }
 
-func (l *location) recordRoute(route *furrowv1.Route) {
+func (l *location) recordAnnouncement(announced announcement) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.isEnabled = route.GetHasCells() || l.isEnabled && route.GetIsDetached()
+	l.isEnabled = announced.GetHasCells() || l.isEnabled && announced.GetIsDetached()
 }
 
 // getCell returns the last known cell, or "". If a measurement is due, it starts one; address is a node that answers.
 func (c *Client) getCell(address string) string {
+	cell, _ := c.refreshCell(address)
+	return cell
+}
+
+// refreshCell is getCell, and also returns location.searchEnded.
+func (c *Client) refreshCell(address string) (cell string, searchEnded <-chan struct{}) {
 	l := &c.location
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.isEnabled && !l.isBusy && !c.config.DisableDiscovery && !time.Now().Before(l.nextMeasurementTime) {
-		if l.isBusy = true; l.address != "" {
+	if l.isEnabled && l.searchEnded == nil && !c.config.DisableDiscovery && !time.Now().Before(l.nextMeasurementTime) {
+		if l.searchEnded = make(chan struct{}); l.address != "" {
 			address = l.address
 		}
 		go func() { l.finishSearch(c.searchCell(address)) }()
 	}
-	return l.cell
+	return l.cell, l.searchEnded
+}
+
+// announceCell lets the pipeline of a named producer move before its load begins, which is cheaper and measures better.
+func (p *Producer) announceCell() {
+	if p.isAnonymous {
+		return
+	}
+	address := p.client.Addresses()[0]
+	if cell, searchEnded := p.client.refreshCell(address); cell != "" || searchEnded != nil {
+		go func() {
+			if searchEnded != nil {
+				<-searchEnded
+			}
+			request := &furrowv1.GetProducerRequest{
+				Pipeline: p.config.Pipeline, PipelineId: p.pipelineID, GroupIndex: p.groupIndex, Producer: p.config.Name,
+				Partition: new(uint32(0)), ClientCell: p.client.getCell(address),
+			}
+			_, _ = callNode(p.lifetime, p.client, address, p.client.rpc.GetProducer, request) // The first batch repeats the cell.
+		}()
+	}
 }
 
 func (l *location) finishSearch(cell, nearestAddress string, measuredCount int) {
@@ -66,7 +94,8 @@ func (l *location) finishSearch(cell, nearestAddress string, measuredCount int) 
 	default:
 		l.cell, l.interval = cell, minLocationInterval
 	}
-	l.isBusy, l.address, l.nextMeasurementTime = false, nearestAddress, time.Now().Add(l.interval)
+	close(l.searchEnded)
+	l.searchEnded, l.address, l.nextMeasurementTime = nil, nearestAddress, time.Now().Add(l.interval)
 }
 
 // searchCell measures the nodes that the cluster names, from address on. Its results are empty if one does not answer.

@@ -125,6 +125,7 @@ func (c *Client) NewProducer(ctx context.Context, config ProducerConfig) (*Produ
 		}
 	}
 	p.lifetime, p.cancel = context.WithCancel(c.lifetime)
+	p.announceCell()
 	return p, nil
 }
 

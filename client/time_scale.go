@@ -19,10 +19,12 @@ func (s *sharedScale) getScale() timescale.Scale {
 type announcement interface {
 	GetFailureTimeoutMs() uint32
 	GetIsDetached() bool
+	GetHasCells() bool
 }
 
 func (e *exchange) recordAnnouncement(announced announcement) {
 	e.timeScale.failureTimeoutMs.Store(announced.GetFailureTimeoutMs())
+	e.client.location.recordAnnouncement(announced)
 	// A detached node may have learned nothing yet.
 	if fleet := &e.client.timeScale.failureTimeoutMs; !announced.GetIsDetached() || fleet.Load() == 0 {
 		fleet.Store(announced.GetFailureTimeoutMs())

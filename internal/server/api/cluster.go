@@ -27,7 +27,7 @@ func (s *server) Discover(
 	err := s.loop.Call(ctx, func() {
 		state := s.node.Control.State()
 		response.IsDetached, response.RevokedNodes, nodes = !s.node.Control.IsConnected(), state.RevokedNames(), state.Nodes()
-		response.RequestEpoch = state.ConfigEpoch()
+		response.RequestEpoch, response.HasCells = state.ConfigEpoch(), state.HasGeography()
 		response.FailureTimeoutMs = wire.EncodeTimeScale(s.node.Env.Network.TimeScale())
 	})
 	if err != nil {

@@ -251,6 +251,9 @@ func (s *server) GetProducer(
 	if err != nil {
 		return nil, err
 	}
+	if cell := request.Msg.GetClientCell(); cell != "" {
+		s.loop.Post(func() { s.node.Locality.RecordPublish(tasks[0], cell, 1) })
+	}
 	minRunIDs := request.Msg.GetMinRunIds()
 	if len(minRunIDs) == 0 {
 		minRunIDs = make([]uint64, len(tasks))

@@ -88,6 +88,8 @@ type DiscoverResponse struct {
 	// Copy it into the first attempt of a request, and keep it in retries. Once the cluster may have forgotten the
 	// request_id, a retry then fails with CONFLICT instead of executing again.
 	RequestEpoch uint64 `protobuf:"varint,6,opt,name=request_epoch,json=requestEpoch,proto3" json:"request_epoch,omitempty"`
+	// As in Route.
+	HasCells bool `protobuf:"varint,110,opt,name=has_cells,json=hasCells,proto3" json:"has_cells,omitempty"`
 	// The silence after which the fleet takes a node for failed, at least 400. A shorter one may be a radio fade.
 	FailureTimeoutMs uint32 `protobuf:"varint,160,opt,name=failure_timeout_ms,json=failureTimeoutMs,proto3" json:"failure_timeout_ms,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -164,6 +166,13 @@ func (x *DiscoverResponse) GetRequestEpoch() uint64 {
 		return x.RequestEpoch
 	}
 	return 0
+}
+
+func (x *DiscoverResponse) GetHasCells() bool {
+	if x != nil {
+		return x.HasCells
+	}
+	return false
 }
 
 func (x *DiscoverResponse) GetFailureTimeoutMs() uint32 {
@@ -1293,7 +1302,7 @@ const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\x1bfurrow/v1/cluster_api.proto\x12\tfurrow.v1\x1a\x1afurrow/v1/health_api.proto\x1a\x1cfurrow/v1/pipeline_api.proto\x1a\x19furrow/v1/spool_api.proto\"_\n" +
 	"\x0fDiscoverRequest\x12#\n" +
 	"\raddress_count\x18\x01 \x01(\rR\faddressCount\x12'\n" +
-	"\x0frevocation_hash\x18\x02 \x01(\x06R\x0erevocationHash\"\x87\x02\n" +
+	"\x0frevocation_hash\x18\x02 \x01(\x06R\x0erevocationHash\"\xa4\x02\n" +
 	"\x10DiscoverResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1f\n" +
 	"\vis_detached\x18\x02 \x01(\bR\n" +
@@ -1301,7 +1310,8 @@ const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\x12#\n" +
 	"\rrevoked_nodes\x18\x04 \x03(\tR\frevokedNodes\x12'\n" +
 	"\x0frevocation_hash\x18\x05 \x01(\x06R\x0erevocationHash\x12#\n" +
-	"\rrequest_epoch\x18\x06 \x01(\x04R\frequestEpoch\x12-\n" +
+	"\rrequest_epoch\x18\x06 \x01(\x04R\frequestEpoch\x12\x1b\n" +
+	"\thas_cells\x18n \x01(\bR\bhasCells\x12-\n" +
 	"\x12failure_timeout_ms\x18\xa0\x01 \x01(\rR\x10failureTimeoutMs\"\x12\n" +
 	"\x10BootstrapRequest\"\x13\n" +
 	"\x11BootstrapResponse\"8\n" +

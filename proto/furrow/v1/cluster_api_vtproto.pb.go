@@ -100,6 +100,18 @@ func (m *DiscoverResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.HasCells {
+		i--
+		if m.HasCells {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.RequestEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestEpoch))
 		i--
@@ -1244,6 +1256,9 @@ func (m *DiscoverResponse) SizeVT() (n int) {
 	if m.RequestEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestEpoch))
 	}
+	if m.HasCells {
+		n += 3
+	}
 	if m.FailureTimeoutMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailureTimeoutMs))
 	}
@@ -1927,6 +1942,26 @@ func (m *DiscoverResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasCells", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasCells = bool(v != 0)
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FailureTimeoutMs", wireType)

@@ -381,7 +381,9 @@ type GetProducerRequest struct {
 	// ids, so that none of those can change the returned positions later.
 	MinRunIds []uint64 `protobuf:"varint,6,rep,packed,name=min_run_ids,json=minRunIds,proto3" json:"min_run_ids,omitempty"`
 	// If set, only this partition is asked. The values of the others are then meaningless.
-	Partition     *uint32 `protobuf:"varint,7,opt,name=partition,proto3,oneof" json:"partition,omitempty"`
+	Partition *uint32 `protobuf:"varint,7,opt,name=partition,proto3,oneof" json:"partition,omitempty"`
+	// As in PublishStreamRequest. A pipeline without a home moves there before the first message.
+	ClientCell    string `protobuf:"bytes,110,opt,name=client_cell,json=clientCell,proto3" json:"client_cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -463,6 +465,13 @@ func (x *GetProducerRequest) GetPartition() uint32 {
 		return *x.Partition
 	}
 	return 0
+}
+
+func (x *GetProducerRequest) GetClientCell() string {
+	if x != nil {
+		return x.ClientCell
+	}
+	return ""
 }
 
 type GetProducerResponse struct {
@@ -1970,7 +1979,7 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\v2\x1b.furrow.v1.ProducerPositionR\bposition\x12\x1f\n" +
 	"\vpipeline_id\x18\x03 \x01(\x04R\n" +
 	"pipelineId\x12%\n" +
-	"\x0eis_unconfirmed\x18\x04 \x01(\bR\risUnconfirmed\"\x8a\x02\n" +
+	"\x0eis_unconfirmed\x18\x04 \x01(\bR\risUnconfirmed\"\xab\x02\n" +
 	"\x12GetProducerRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\tR\x05stage\x12\x1a\n" +
@@ -1980,7 +1989,9 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\vgroup_index\x18\x05 \x01(\rH\x00R\n" +
 	"groupIndex\x88\x01\x01\x12\x1e\n" +
 	"\vmin_run_ids\x18\x06 \x03(\x04R\tminRunIds\x12!\n" +
-	"\tpartition\x18\a \x01(\rH\x01R\tpartition\x88\x01\x01B\x0e\n" +
+	"\tpartition\x18\a \x01(\rH\x01R\tpartition\x88\x01\x01\x12\x1f\n" +
+	"\vclient_cell\x18n \x01(\tR\n" +
+	"clientCellB\x0e\n" +
 	"\f_group_indexB\f\n" +
 	"\n" +
 	"_partition\"\xe9\x01\n" +

@@ -334,6 +334,15 @@ func (m *GetProducerRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ClientCell) > 0 {
+		i -= len(m.ClientCell)
+		copy(dAtA[i:], m.ClientCell)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ClientCell)))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.Partition != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Partition))
 		i--
@@ -1920,6 +1929,10 @@ func (m *GetProducerRequest) SizeVT() (n int) {
 	}
 	if m.Partition != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Partition))
+	}
+	l = len(m.ClientCell)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3524,6 +3537,38 @@ func (m *GetProducerRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Partition = &v
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientCell", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClientCell = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

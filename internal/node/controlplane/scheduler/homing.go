@@ -16,7 +16,7 @@ import (
 const (
 	// A node starts one change in each homingInterval. A move takes about 400 messages, so a full cell waits longer.
 	homingInterval = time.Second
-	busyCellFactor = 3
+	busyCellFactor = 2
 	// A task stays with a new owner for minResidence, so that takeovers, backlogs and repairs come first. It stays for
 	// requestedResidence where an operator has moved it.
 	minResidence       = 10 * time.Second
@@ -164,10 +164,10 @@ func (h *homer) isWorthCopy(task *controlstate.Task, target string) bool {
 	return h.countCopiedBytes(task, target) <= max(int64(task.KiBPerSecond)<<10, idleBytesPerSecond)*int64(paybackTime/time.Second)
 }
 
-// admitChange charges a change. A node that is behind still makes one at a time, because distance may be the cause.
+// admitChange charges a change. A node that is behind still makes half as many at a time, because distance may be the cause.
 func (h *homer) admitChange(task *controlstate.Task, target string) bool {
 	now, budget := h.env.Clock.Now(), h.env.Budget
-	if !budget.AdmitOptional(platform.WorkMove) && (h.changeCount > 0 || !budget.IsBehind() || budget.AwaitsRoutes() || !budget.AdmitRepair(platform.WorkMove)) {
+	if !budget.AdmitOptional(platform.WorkMove) && (h.changeCount >= maxHomingCount/2 || !budget.IsBehind() || budget.AwaitsRoutes() || !budget.AdmitRepair(platform.WorkMove)) {
 		return false
 	}
 	h.nextChangeTime = now + uplinkShareDivisor*h.env.Network.MeasureUplink().ComputeSendTime(h.countCopiedBytes(task, target))

@@ -106,7 +106,6 @@ func (p *publisher) sendMessages() {
 		batch := slices.Clip(p.pending[firstIndex:p.sentCount])
 		firstSequence, lastSequence := uint64(p.acknowledgedCount+firstIndex+1), p.acknowledgedCount+p.sentCount
 		published := gateway.Batch{Producer: p.name, FirstSequence: firstSequence, Messages: batch, ClientCell: p.cell}
-		p.locateClient()
 		p.sendRequest(batchBytes, func(target *node.Node) {
 			p.cancels[firstSequence] = target.Gateway.PublishBatch(p.task, published, func(_ gateway.ProducerPosition, err error) {
 				delete(p.cancels, firstSequence)
@@ -175,7 +174,6 @@ func (c *consumer) acknowledgePeriodically() {
 	c.env.Clock.AfterFunc(max(acknowledgeInterval, c.env.Network.TimeScale().FailureTimeout()), c.acknowledgePeriodically)
 	if sequence := c.receivedCount; sequence > c.acknowledgedCount {
 		c.acknowledgedCount = sequence
-		c.locateClient()
 		c.sendRequest(0, func(target *node.Node) {
 			c.cancels[sequence] = target.Gateway.Acknowledge(c.task, gateway.OutputResults, consumerName, sequence, func(error) {
 				delete(c.cancels, sequence)

@@ -36,7 +36,10 @@ func (s *stream) measureNode(target *node.Node, samples []controlstate.Distance,
 		samples = append(samples, controlstate.Distance{Cell: own.GetCell(), RoundTrip: minRoundTrip})
 		next, cell := locality.LocateClient(state, samples, rendezvous.NewKey("location", s.env.Self.Name))
 		calls.sendCall(target.Env, s.env, 0, func() {
-			if s.cell = cell; next != nil {
+			if s.cell = cell; cell != "" && s.hasBackup {
+				s.sendRequest(0, func(gateway *node.Node) { gateway.Locality.RecordPublish(s.task, cell, 1) })
+			}
+			if next != nil {
 				s.measureNode(s.experiment.Node(next.Member.Name), samples, math.MaxInt64, timedCallCount)
 			} else {
 				s.location, s.nextLocationTime = s.location.extend(s.env.Clock.Now()), 0

@@ -261,6 +261,7 @@ func (s *stream) handleRoute(from *connection, received route) {
 	}
 	if s.active.route != nil && !s.active.isClosed {
 		s.followRoute(*s.active.route)
+		s.locateClient()
 	}
 }
 

@@ -124,7 +124,7 @@ const (
 type FurrowServiceClient interface {
 	// Discover reports that the node is alive, and names other nodes.
 	Discover(context.Context, *connect.Request[v1.DiscoverRequest]) (*connect.Response[v1.DiscoverResponse], error)
-	// Locate guides a client's search for its cell of a radio mesh. Call it if a Route has has_cells.
+	// Locate guides a client's search for its cell of a radio mesh. Call it if Discover or a Route has has_cells.
 	Locate(context.Context, *connect.Request[v1.LocateRequest]) (*connect.Response[v1.LocateResponse], error)
 	// Bootstrap founds the cluster on the node that receives it. Never send it to two nodes.
 	// It needs a token that `furrow cluster bootstrap` signs with the authority's key.
@@ -582,7 +582,7 @@ func (c *furrowServiceClient) ConsumeStream(ctx context.Context) *connect.BidiSt
 type FurrowServiceHandler interface {
 	// Discover reports that the node is alive, and names other nodes.
 	Discover(context.Context, *connect.Request[v1.DiscoverRequest]) (*connect.Response[v1.DiscoverResponse], error)
-	// Locate guides a client's search for its cell of a radio mesh. Call it if a Route has has_cells.
+	// Locate guides a client's search for its cell of a radio mesh. Call it if Discover or a Route has has_cells.
 	Locate(context.Context, *connect.Request[v1.LocateRequest]) (*connect.Response[v1.LocateResponse], error)
 	// Bootstrap founds the cluster on the node that receives it. Never send it to two nodes.
 	// It needs a token that `furrow cluster bootstrap` signs with the authority's key.
