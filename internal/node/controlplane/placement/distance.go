@@ -22,9 +22,6 @@ func (p *Planner) findHome(task *controlstate.Task) string {
 	if !p.state.HasGeography() {
 		return ""
 	}
-	if cells, found := chooseRoleCells(p.state, task.ID); found {
-		return cells.owner
-	}
 	if home, found := p.state.FindHome(task.ID.Pipeline()); found {
 		return home
 	}

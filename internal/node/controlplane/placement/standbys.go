@@ -79,17 +79,6 @@ func (p *Planner) newStandbySiteRater(
 			return rating{conflict: costIf(node.Zone == owner.Zone, costStandbyOwnerZone) + costIf(slices.Contains(otherZones, node.Zone), costStandbyFollowerZone)}
 		}
 	}
-	if cells, found := chooseRoleCells(p.state, task.ID); found {
-		switch choice.origin = cells.standby; {
-		case isSecond:
-			choice.origin = cells.follower
-		case owner.GetCell() != cells.owner:
-			choice.origin = cells.owner
-		}
-		return choice, func(node *controlstate.Node) rating {
-			return rating{conflict: costIf(p.state.CanFailTogether(owner, node), costStandbyOwnerCell), distance: rateDistance(p.state, choice.origin, node)}
-		}
-	}
 	if first, found := p.state.Node(partner); isSecond && found && !p.state.CanFailTogether(owner, first) {
 		choice.origin = p.findSecondStandbyCell(home, owner)
 		return choice, func(node *controlstate.Node) rating {
