@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	localFetchCount = 1000
+	localFetchCount = 10_000
 	localFetchWait  = 10 * time.Second
 )
 

@@ -140,3 +140,21 @@ func checkPerNodeInputs(pipeline *furrowv1.PipelineSpec, stage *furrowv1.StageSp
 	}
 	return nil
 }
+
+// checkUploadingInputs refuses to put a per-node stage between a per-node stage and its replicated reader, whose specs are before
+// and after. The outputs that nodes have spooled for that reader could neither pass the new stage, nor keep their order.
+func checkUploadingInputs(current *furrowv1.PipelineSpec, before *furrowv1.StageSpec, updated *furrowv1.PipelineSpec, after *furrowv1.StageSpec) error {
+	lost := subtractNames(before.Inputs, after.Inputs)
+	path := subtractNames(after.Inputs, before.Inputs)
+	for index := 0; index < len(path) && !IsPerNode(before); index++ {
+		inserted := GetStage(updated, path[index])
+		for _, name := range inserted.GetInputs() {
+			if IsPerNode(inserted) && slices.Contains(lost, name) && IsPerNode(GetStage(current, name)) {
+				return errcode.New(errcode.InvalidSpec, "stage %q: the per-node stage %q cannot come between it and %q, whose outputs may be spooled for their "+
+					"upload; put it before %[3]q, or add the input in one update and remove the other in the next", before.Name, inserted.Name, name)
+			}
+		}
+		path = append(path, subtractNames(inserted.GetInputs(), path)...)
+	}
+	return nil
+}

@@ -67,3 +67,17 @@ func TestUpdateCannotChangeThePlacementOfAStage(t *testing.T) {
 	require.NoError(t, err)
 	require.ErrorContains(t, spec.CheckRewiring(current.Pipeline, updated.Pipeline), `stage "detect": placement changes`)
 }
+
+func TestUpdateCannotPutAPerNodeStageBeforeAnUpload(t *testing.T) {
+	t.Parallel()
+	current, err := spec.Parse([]byte(perNodeSurvey))
+	require.NoError(t, err)
+	checkInsertion := func(placement, inputs string) error {
+		updated, err := spec.Parse([]byte(strings.Replace(perNodeSurvey, "[detect]", inputs, 1) + "  - {name: filter, inputs: [detect], handler: identity, placement: " + placement + "}"))
+		require.NoError(t, err)
+		return spec.CheckRewiring(current.Pipeline, updated.Pipeline)
+	}
+	require.ErrorContains(t, checkInsertion("per_node", "[filter]"), `stage "aggregate": the per-node stage "filter" cannot come between it and "detect"`)
+	require.NoError(t, checkInsertion("per_node", "[detect, filter]"))
+	require.NoError(t, checkInsertion("replicated", "[filter]"))
+}

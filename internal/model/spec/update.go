@@ -66,6 +66,9 @@ func CheckRewiring(current, updated *furrowv1.PipelineSpec) error {
 			return errcode.New(errcode.InvalidSpec, "stage %q: the kind of its source changes, but the record of what it has read cannot; "+
 				"add a stage with another name instead", before.Name)
 		}
+		if err := checkUploadingInputs(current, before, updated, after); err != nil {
+			return err
+		}
 		// Each sender switches at its own time, so two senders would not agree on the first message for the stage.
 		previous, next := listKeptSenders(current, before, updated), listKeptSenders(updated, after, current)
 		if lost, gained := subtractNames(previous, next), subtractNames(next, previous); len(lost) > 0 && len(gained) > 0 {

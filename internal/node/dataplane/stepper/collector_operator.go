@@ -46,10 +46,13 @@ func (o *collectorOperator) selectRoutes(destination, key string) (routes []*ste
 			}
 		})
 	}
-	if len(routes) == 0 {
-		return []*steplogpb.Route{{Edge: uint32(steplog.DeadLetterEdge)}}
+	switch {
+	case len(routes) > 0:
+		return routes
+	case destination == "" && o.Env.GetStageLayout().HasResults: // The stage has gained a per-node reader since.
+		return []*steplogpb.Route{{Edge: uint32(steplog.ResultEdge)}}
 	}
-	return routes
+	return []*steplogpb.Route{{Edge: uint32(steplog.DeadLetterEdge)}}
 }
 
 func isDeadLetter(pending *Step) bool {
