@@ -231,6 +231,22 @@ func TestPerNodeTaskReportsADamagedLogAndStartsAgain(t *testing.T) {
 	require.Equal(t, "running", s.getStatus("detect").State)
 }
 
+func TestPerNodeTaskKeepsItsStateIfOnlyItsDefinitionIsDamaged(t *testing.T) {
+	t.Parallel()
+	s := startSurvey(t, perNodeSurvey, 0)
+	s.capture(2, 0)
+	s.updateStages(perNodeSurvey)
+	s.drone.Crash()
+	for _, stream := range s.drone.SyncedDisk().ListStreams(platform.SpaceNodeTask) {
+		if stream.ID[2] == 1 {
+			s.drone.DamageRecord(stream, s.drone.SyncedDisk().ListIndexes(stream)[1], 0)
+		}
+	}
+	s.drone.Start()
+	s.capture(1, 0)
+	s.requireResults(s.consumer, "1:a", "2:aa", "3:aaa")
+}
+
 func TestPerNodeTaskEndsAtADrainAfterItsBacklogAndKeepsItsState(t *testing.T) {
 	t.Parallel()
 	s := startSurvey(t, perNodeSurvey, 0)

@@ -88,6 +88,7 @@ func (t *perNodeTrial) startDrones(seed uint64) (err error) {
 	for _, name := range names {
 		t.addDrone(name)
 	}
+	t.cluster.World.RunFor(time.Second) // A local consumer retains outputs only once its cursor is durable.
 	t.deadLetters = t.cluster.NewConsumer(ident.NewTaskID(t.pipeline.ID, 0, 0), gateway.OutputDeadLetters, "consumer")
 	t.followResults()
 	if random.IntN(4) == 0 {

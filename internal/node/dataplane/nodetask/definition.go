@@ -36,6 +36,7 @@ func adoptRevision(previous *nodetaskpb.Definition, pipeline *controlstate.Pipel
 		RetiredCode: slices.Clip(previous.GetRetiredCode()),
 	}
 	if next.CodeRevision = next.Revision; previous == nil {
+		next.CodeRevision = pipeline.GetCodeRevision(stageIndex) // The log may have outlived a damaged definition.
 		return next
 	}
 	if earlier := previous.Spec.Stages[stageIndex]; spec.HasSameCode(earlier, next.Spec.Stages[stageIndex]) {

@@ -15,6 +15,7 @@ import (
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 	"furrow.example/furrow/internal/node/dataplane/stepper"
 	"furrow.example/furrow/internal/node/dataplane/supervisor"
+	"furrow.example/furrow/internal/node/dataplane/taskcode"
 	"furrow.example/furrow/internal/node/dataplane/taskenv"
 	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -83,6 +84,9 @@ func (r *run) finishRecovery(history *steplog.History, err error) {
 	spooled := newOutputs(r)
 	if err == nil {
 		err = spooled.spoolLoggedOutputs()
+	}
+	if _, codeErr := taskcode.SelectForReplay(r.Pipeline, r.ID, history); err == nil && codeErr != nil && history.MaxRevision <= r.Pipeline.Revision {
+		err = errors.New("the record of the code that must replay its steps cannot be read")
 	}
 	if err != nil {
 		r.reportDataLoss(err)

@@ -1,6 +1,8 @@
 package spool
 
 import (
+	"strings"
+
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/model/producerhash"
@@ -13,6 +15,9 @@ import (
 const (
 	// messageWeightBytes is what a message counts for in a window beyond its size, because each costs its task a step.
 	messageWeightBytes = 1 << 10
+	// perNodeWeightBytes replaces that in the spools of a per-node task, which no window limits, or whose collector runs no code. A
+	// batch must have fewer than 1<<indexBits messages.
+	perNodeWeightBytes = 80
 	// maxBatchWeightBytes bounds a batch of several messages, which is the unit of the upload.
 	maxBatchWeightBytes = flowcontrol.MinBackgroundWindowBytes
 	// maxFinishedProducers is how many finished producers a spool remembers, so that a delayed retry adds no duplicates.
@@ -185,10 +190,11 @@ func (s *Service) buildBatches(request Request, producer *spoolpb.Producer) (bat
 
 // splitIntoBatches returns batches without a producer.
 func (s *Service) splitIntoBatches(target *spoolpb.Target, messages []*proxypb.Message) (batches []*spoolpb.Batch) {
+	baseWeight := s.selectBaseWeight(target)
 	for len(messages) > 0 {
-		count, batchWeight := 1, measureWeight(messages[0])
-		for ; count < len(messages) && batchWeight+measureWeight(messages[count]) <= maxBatchWeightBytes; count++ {
-			batchWeight += measureWeight(messages[count])
+		count, batchWeight := 1, measureWeight(messages[0], baseWeight)
+		for ; count < len(messages) && batchWeight+measureWeight(messages[count], baseWeight) <= maxBatchWeightBytes; count++ {
+			batchWeight += measureWeight(messages[count], baseWeight)
 		}
 		batches = append(batches, &spoolpb.Batch{
 			Target: target, Incarnation: s.env.Self.Incarnation, UnixMilliseconds: s.env.Clock.WallTime().UnixMilli(), Messages: messages[:count:count],
@@ -214,8 +220,15 @@ func findRequestStart(request Request, producer *spoolpb.Producer) (position, er
 		"verified; expected %d", request.Producer, stored.sequence, request.FirstSequence, stored.sequence+1)
 }
 
-func measureWeight(message *proxypb.Message) int64 {
-	return int64(len(message.Key) + len(message.Payload) + messageWeightBytes)
+func (s *Service) selectBaseWeight(target *spoolpb.Target) int {
+	if strings.HasSuffix(target.Stage, outputSuffix) || s.findFeed(target) != nil {
+		return perNodeWeightBytes
+	}
+	return messageWeightBytes
+}
+
+func measureWeight(message *proxypb.Message, baseWeight int) int64 {
+	return int64(len(message.Key) + len(message.Payload) + baseWeight)
 }
 
 // checkSpace leaves the end of the disk to the working sets of logs, and to the steps that upload the largest message.

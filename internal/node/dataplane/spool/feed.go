@@ -203,11 +203,14 @@ func (f *Feed) readNextBatch(input *spool) bool {
 		return false
 	}
 	input.uploader.firstDiscardableBatch = number + 1
-	for index, message := range batch.Messages[firstIndex:] {
+	messages, sender := batch.Messages[firstIndex:], findSender(batch.Producer.Name)
+	published, producers := make([]steplogpb.Published, len(messages)), make([]steplogpb.Producer, len(messages))
+	for index, message := range messages {
 		r.position, r.sequence = number<<indexBits+uint64(firstIndex+index+1), r.sequence+1
 		// The run that spooled the message is a part of its id, which is therefore new after a rollback.
-		producer := &steplogpb.Producer{Name: r.name, Sequence: r.sequence, Incarnation: batch.Incarnation, SpoolPosition: r.position}
-		f.queue = append(f.queue, &steplogpb.Published{Producer: producer, Key: message.Key, Payload: message.Payload, Stage: findSender(batch.Producer.Name)})
+		producers[index] = steplogpb.Producer{Name: r.name, Sequence: r.sequence, Incarnation: batch.Incarnation, SpoolPosition: r.position}
+		published[index] = steplogpb.Published{Producer: &producers[index], Key: message.Key, Payload: message.Payload, Stage: sender}
+		f.queue = append(f.queue, &published[index])
 	}
 	return true
 }

@@ -2,7 +2,9 @@ package spool
 
 import (
 	"fmt"
+	"path"
 	"slices"
+	"strconv"
 	"strings"
 
 	"furrow.example/furrow/errcode"
@@ -138,25 +140,24 @@ func (s *spool) advanceCursor(cursor *spoolpb.Cursor, position uint64) {
 	}
 }
 
-// formatResultID includes the run that spooled the output, so that a rolled-back disk gives no id to another one.
-func (s *spool) formatResultID(incarnation, position uint64) string {
-	return fmt.Sprintf("%s%x/%d", s.formatResultPrefix(), incarnation, position)
-}
-
-func (s *spool) formatResultPrefix() string {
-	return fmt.Sprintf("local/%s/%s/", s.env.Self.Name, formatID(s.id))
+// formatIDPrefix returns the id of a result without its position. It includes the run that spooled the output, so that a
+// rolled-back disk gives no id to another one.
+func (s *spool) formatIDPrefix(incarnation uint64) string {
+	return fmt.Sprintf("local/%s/%s/%x/", s.env.Self.Name, formatID(s.id), incarnation)
 }
 
 // parseResultID returns the position after a result.
-func (s *spool) parseResultID(id string, cursor *spoolpb.Cursor) (position uint64, _ error) {
-	var incarnation uint64
-	_, err := fmt.Sscanf(strings.TrimPrefix(id, s.formatResultPrefix()), "%x/%d", &incarnation, &position)
-	if number, count := splitPosition(position); err == nil && count > 0 && id == s.formatResultID(incarnation, position) {
-		batch := s.readBatch(number)
-		switch {
-		case batch != nil && batch.Incarnation == incarnation && count == len(batch.Messages):
+func (s *spool) parseResultID(id string, cursor *spoolpb.Cursor) (uint64, error) {
+	prefix, suffix := path.Split(id)
+	position, err := strconv.ParseUint(suffix, 10, 64)
+	if number, count := splitPosition(position); err == nil && count > 0 {
+		switch batch := s.readBatch(number); {
+		case batch == nil && position <= cursor.Position && strings.HasPrefix(prefix, strings.TrimSuffix(s.formatIDPrefix(0), "0/")):
+			return position, nil
+		case batch == nil || prefix != s.formatIDPrefix(batch.Incarnation):
+		case count == len(batch.Messages):
 			return (number + 1) << indexBits, nil
-		case batch != nil && batch.Incarnation == incarnation && count < len(batch.Messages), batch == nil && position <= cursor.Position:
+		case count < len(batch.Messages):
 			return position, nil
 		}
 	}
@@ -191,10 +192,11 @@ func (s *spool) readResults(read *localRead, cursor *spoolpb.Cursor) (results []
 			break
 		}
 		batch, start := s.readBatch(next.number), next.number<<indexBits // The upload reports a damaged batch.
+		prefix := s.formatIDPrefix(batch.GetIncarnation())
 		for index, message := range batch.GetMessages() {
 			position := start + uint64(index)
 			if position >= read.position && len(results) < read.maxCount && (message.Destination == ident.DeadLetterDestination) == read.consumer.IsDeadLetters {
-				results = append(results, LocalResult{ID: s.formatResultID(batch.Incarnation, position+1), Key: string(message.Key), Payload: message.Payload})
+				results = append(results, LocalResult{ID: prefix + strconv.FormatUint(position+1, 10), Key: string(message.Key), Payload: message.Payload})
 			}
 		}
 		read.position, byteCount = start+1<<indexBits, byteCount+int(next.bytes)

@@ -147,6 +147,7 @@ func (s *session) routeMessage(batchNumber uint64, batch *spoolpb.Batch, index i
 func (s *session) sendGroup() error {
 	added := &group{sendTime: s.spool.env.Clock.Now()}
 	messages, starts := make([][]gateway.Message, len(s.tasks)), slices.Clone(s.sent)
+	baseWeight := s.spool.selectBaseWeight(s.spool.state.Target)
 	var origin uint64
 	var clientHashes []uint32
 	for limitBytes := min(s.window.ComputeLimitBytes()/groupsPerWindow, maxGroupBytes); added.weightBytes < limitBytes && s.hasUnsentBatch(); {
@@ -165,7 +166,7 @@ func (s *session) sendGroup() error {
 		client, shortHashes := s.describeClient(batch.content)
 		clientHashes = steplog.MergeClientHashes(clientHashes, shortHashes)
 		for index, message := range batch.content.GetMessages() {
-			added.weightBytes += measureWeight(message)
+			added.weightBytes += measureWeight(message, baseWeight)
 			partition, isCertain := s.routeMessage(batch.number, batch.content, index)
 			if !isCertain {
 				uncertain = append(uncertain, message)
