@@ -57,9 +57,9 @@ func (s *State) assertStep(record Record) {
 		}
 	case *steplogpb.Step_Published:
 		// A finished producer can be evicted while its next message is queued.
-		producer := input.Published.Producer
-		if last := s.Producer(producer.GetName()); last != nil && !producer.IsDeleted && producer.Sequence != last.Sequence+1 {
-			panicAt(record.Index, "the message of producer %q has sequence %d, expected %d", producer.Name, producer.Sequence, last.Sequence+1)
+		producer, inputCount := input.Published.Producer, 1+uint64(record.Step.MergedInputCount)
+		if last := s.Producer(producer.GetName()); last != nil && !producer.IsDeleted && producer.Sequence != last.Sequence+inputCount {
+			panicAt(record.Index, "the message of producer %q has sequence %d, expected %d", producer.Name, producer.Sequence, last.Sequence+inputCount)
 		}
 	case *steplogpb.Step_Timer:
 		if name := input.Timer.Name; name != task.StartTimer && !s.HasTimer(name) {

@@ -166,7 +166,7 @@ func (s *State) applyStep(record Record) {
 		}
 		s.applyInput(input.Upstream)
 	case *steplogpb.Step_Published:
-		s.inputCount++
+		s.inputCount += 1 + uint64(step.MergedInputCount)
 		if producer := input.Published.Producer; producer != nil {
 			s.producers.applyMessage(producer, step.UnixNanoseconds/int64(time.Second), record.Index)
 		}

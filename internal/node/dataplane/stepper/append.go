@@ -129,6 +129,9 @@ func (m *Machine) appendSteps(batch []*Step) (loggedBytes int) {
 		return m.Appender.AppendBatch(steplog.NewBatchRecord(steps), m.inputs.markLogged).EncodedBytes
 	}
 	for _, pending := range batch {
+		if pending.isMerged {
+			continue
+		}
 		record, byteCount := m.Keyed.AppendRecord(&steplogpb.Record{Step: pending.Logged}, pending.Writes)
 		m.inputs.markLogged(record)
 		loggedBytes += byteCount

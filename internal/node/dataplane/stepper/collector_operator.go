@@ -6,9 +6,13 @@ import (
 	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/model/spec"
+	"furrow.example/furrow/internal/node/dataplane/stepcodec"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 )
+
+// maxMergedBytes keeps a record small, because a reader decodes all of it for each delivery.
+const maxMergedBytes = 16 << 10
 
 // collectorOperator runs the replicated task of a per-node stage. Its inputs are the outputs that the nodes upload, each
 // with its destination as Message.Stage.
@@ -24,16 +28,31 @@ func (*collectorOperator) Close()                      {}
 // AcceptState is never called, because a per-node stage cannot be rescaled.
 func (*collectorOperator) AcceptState(*Step, *steplogpb.MovedState) {}
 
+// Run logs consecutive messages of one spool as one step, because the position of a producer is larger than a small output.
 func (o *collectorOperator) Run(batch []*Step, _ executor.BatchLimit, done func(Outcome)) {
-	for _, pending := range batch {
+	outputs, firstIndex, mergedBytes, hasDeadLetter := make([]*steplogpb.Output, len(batch)), 0, 0, false
+	for index, pending := range batch {
 		message := pending.Message
-		pending.Logged.Outputs = []*steplogpb.Output{{Key: []byte(message.Key), Payload: message.Payload, Routes: o.selectRoutes(message.Stage, message.Key)}}
+		outputs[index] = &steplogpb.Output{Key: []byte(message.Key), Payload: message.Payload, Routes: o.selectRoutes(message.Stage, message.Key)}
+		hasDeadLetter = hasDeadLetter || steplog.Edge(outputs[index].Routes[0].Edge) == steplog.DeadLetterEdge
+		mergedBytes += stepcodec.GetMessageSize(message)
+		pending.isMerged = index+1 < len(batch) && mergedBytes+stepcodec.GetMessageSize(batch[index+1].Message) <= maxMergedBytes && canMerge(pending, batch[index+1])
+		if !pending.isMerged {
+			pending.Logged.Outputs, pending.Logged.MergedInputCount = outputs[firstIndex:index+1:index+1], uint32(index-firstIndex)
+			firstIndex, mergedBytes = index+1, 0
+		}
 	}
-	done(Outcome{Completed: batch})
-	if slices.ContainsFunc(batch, isDeadLetter) {
+	if done(Outcome{Completed: batch}); hasDeadLetter {
 		o.OnDeadLetter()
 	}
 	o.Env.ScheduleAdvance()
+}
+
+// canMerge reports whether the producer's position after next has all that the position after pending would store.
+func canMerge(pending, next *Step) bool {
+	earlier, later := pending.Logged.GetPublished().GetProducer(), next.Logged.GetPublished().GetProducer()
+	return earlier.GetSequence() > 1 && earlier.Name == later.GetName() && earlier.Sequence+1 == later.Sequence &&
+		earlier.ClientHash == 0 && len(earlier.ClientHashes) == 0 && !earlier.IsForgotten && !earlier.IsDeleted
 }
 
 // selectRoutes leaves out the per-node readers, which have received the output on its node. An output whose readers an
@@ -53,8 +72,4 @@ func (o *collectorOperator) selectRoutes(destination, key string) (routes []*ste
 		return []*steplogpb.Route{{Edge: uint32(steplog.ResultEdge)}}
 	}
 	return []*steplogpb.Route{{Edge: uint32(steplog.DeadLetterEdge)}}
-}
-
-func isDeadLetter(pending *Step) bool {
-	return steplog.Edge(pending.Logged.Outputs[0].Routes[0].Edge) == steplog.DeadLetterEdge
 }

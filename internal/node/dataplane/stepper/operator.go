@@ -54,6 +54,8 @@ type Step struct {
 	isRepetition bool
 	// repeatsTimer means that the step has run, and has only set its own timer again, without a delay.
 	repeatsTimer bool
+	// isMerged means that a later step of the batch logs this input. See Step.merged_input_count.
+	isMerged bool
 	// attemptCount is the number of failed attempts so far.
 	attemptCount uint32
 	// commitToken is that of the step's result.

@@ -153,7 +153,9 @@ func (s *inputSelector) markLogged(record steplog.Record) {
 		s.timerDebt = max(0, s.timerDebt+s.timers.heap.Len()-timerCount)
 	}
 	if record.Step.GetPublished() != nil {
-		s.Publishes.MarkLogged()
+		for range 1 + record.Step.MergedInputCount {
+			s.Publishes.MarkLogged()
+		}
 	}
 }
 

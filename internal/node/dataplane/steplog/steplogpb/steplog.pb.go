@@ -706,6 +706,8 @@ type Step struct {
 	HasControlInput bool `protobuf:"varint,61,opt,name=has_control_input,json=hasControlInput,proto3" json:"has_control_input,omitempty"`
 	// The step has no input, and a source has read this many messages in it.
 	SourceInputCount uint32 `protobuf:"varint,230,opt,name=source_input_count,json=sourceInputCount,proto3" json:"source_input_count,omitempty"`
+	// Only in a collector: the step also consumes this many messages of its producer that precede its input.
+	MergedInputCount uint32 `protobuf:"varint,220,opt,name=merged_input_count,json=mergedInputCount,proto3" json:"merged_input_count,omitempty"`
 	// The executor.Evidence of a step that needs replay, and the CRC-32 of its executor.Traits.Runtime.
 	SnapshotCount   uint32 `protobuf:"varint,20,opt,name=snapshot_count,json=snapshotCount,proto3" json:"snapshot_count,omitempty"`
 	EffectsChecksum uint32 `protobuf:"fixed32,21,opt,name=effects_checksum,json=effectsChecksum,proto3" json:"effects_checksum,omitempty"`
@@ -870,6 +872,13 @@ func (x *Step) GetHasControlInput() bool {
 func (x *Step) GetSourceInputCount() uint32 {
 	if x != nil {
 		return x.SourceInputCount
+	}
+	return 0
+}
+
+func (x *Step) GetMergedInputCount() uint32 {
+	if x != nil {
+		return x.MergedInputCount
 	}
 	return 0
 }
@@ -2587,7 +2596,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x95\b\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xc4\b\n" +
 	"\x04Step\x126\n" +
 	"\bupstream\x18\x01 \x01(\v2\x18.furrow.steplog.v1.InputH\x00R\bupstream\x12<\n" +
 	"\tpublished\x18\x02 \x01(\v2\x1c.furrow.steplog.v1.PublishedH\x00R\tpublished\x120\n" +
@@ -2605,7 +2614,8 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x0elayout_version\x18< \x01(\x04R\rlayoutVersion\x12G\n" +
 	"\x0elayout_readers\x18> \x01(\v2 .furrow.steplog.v1.LayoutReadersR\rlayoutReaders\x12*\n" +
 	"\x11has_control_input\x18= \x01(\bR\x0fhasControlInput\x12-\n" +
-	"\x12source_input_count\x18\xe6\x01 \x01(\rR\x10sourceInputCount\x12%\n" +
+	"\x12source_input_count\x18\xe6\x01 \x01(\rR\x10sourceInputCount\x12-\n" +
+	"\x12merged_input_count\x18\xdc\x01 \x01(\rR\x10mergedInputCount\x12%\n" +
 	"\x0esnapshot_count\x18\x14 \x01(\rR\rsnapshotCount\x12)\n" +
 	"\x10effects_checksum\x18\x15 \x01(\aR\x0feffectsChecksum\x12%\n" +
 	"\x0estate_checksum\x18\x18 \x01(\aR\rstateChecksum\x12)\n" +

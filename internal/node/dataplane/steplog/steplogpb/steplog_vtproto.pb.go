@@ -587,6 +587,13 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.MergedInputCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MergedInputCount))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.LayoutReaders != nil {
 		size, err := m.LayoutReaders.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2552,6 +2559,9 @@ func (m *Step) SizeVT() (n int) {
 	if m.LayoutReaders != nil {
 		l = m.LayoutReaders.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MergedInputCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MergedInputCount))
 	}
 	if m.SourceInputCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourceInputCount))
@@ -4945,6 +4955,25 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MergedInputCount", wireType)
+			}
+			m.MergedInputCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MergedInputCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 230:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SourceInputCount", wireType)
