@@ -8,7 +8,7 @@ import (
 )
 
 // ProposeDeferred is Propose for optional changes that many nodes make at once. One voter collects them for a failure timeout,
-// because each command costs about three messages for every voter, and one for every node. It needs protocol version 4.
+// because each command costs about three messages for every voter, and one for every node. A voter of protocol version 3 does not wait.
 func (s *Service) ProposeDeferred(operations []controlstate.Operation, timeout time.Duration, done func(results []error, err error)) {
 	started := s.requester.startRequest(controlstate.Request{Operations: slices.Clone(operations)}, false, timeout, done)
 	started.isDeferred, started.voterRotation = true, 0
@@ -20,10 +20,14 @@ func (r *requester) isCollector() bool {
 	return slices.Contains(first.takeNext(r.listUsableVoters(), 1), r.env.Self.Name)
 }
 
-// flushDeferred passes the deferred requests on to the regular queue.
+// flushDeferred passes the deferred requests on to the regular queues.
 func (b *batcher) flushDeferred() {
 	for !b.deferred.isEmpty() {
-		b.others.push(b.deferred.pop(), b.computeDeadline())
+		if request := b.deferred.pop(); request.isReport() {
+			b.reports.push(request, b.computeDeadline())
+		} else {
+			b.others.push(request, b.computeDeadline())
+		}
 	}
 	b.flushRequests()
 }

@@ -95,6 +95,11 @@ func (k *ConflictKeys) addTask(id ident.TaskID) {
 	k.addWrite(hashNumber('t', uint64(id)))
 }
 
+func (k *ConflictKeys) addTaskRead(id ident.TaskID) {
+	k.addRead(hashPipeline(id.Pipeline()))
+	k.addRead(hashNumber('t', uint64(id)))
+}
+
 func (k *ConflictKeys) addRead(key uint64)  { k.Reads = append(k.Reads, key) }
 func (k *ConflictKeys) addWrite(key uint64) { k.Writes = append(k.Writes, key) }
 

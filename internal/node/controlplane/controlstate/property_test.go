@@ -38,7 +38,8 @@ func listOperations() []Operation {
 			Assign{task, 1, upMember, "", "", true, true},
 			SetStandby{task, 1, "c", "b", 5}, SetLoad{task, 1, 50},
 			SetRecovery{task, 1, Recovery{true, true, []ident.Member{upMember}, []ident.Member{downMember}}}, SetRecovery{task, 1, Recovery{}},
-			setWitness(task, 1, 3, downMember))
+			setWitness(task, 1, 3, downMember),
+			SetWitnessesByDelta{[]TaskWitnessChange{{ident.NewTaskID(id, 1, 0), 0, 1}}, sourceTask, 1, []ident.Member{downMember}, hashMembers([]ident.Member{upMember, downMember})})
 	}
 	return operations
 }

@@ -112,6 +112,8 @@ func decodeOperation(encoded *controlstatepb.Operation) Operation {
 		return decodeSetRecovery(kind.SetRecovery)
 	case *controlstatepb.Operation_SetWitnesses:
 		return decodeSetWitnesses(kind.SetWitnesses)
+	case *controlstatepb.Operation_SetWitnessesByDelta:
+		return decodeSetWitnessesByDelta(kind.SetWitnessesByDelta)
 	}
 	return nil
 }

@@ -119,7 +119,7 @@ func (o SetWitnesses) apply(state *State) verdict {
 	for _, change := range o.Tasks {
 		task, _ := state.matchTask(change.Task, change.Epoch)
 		if members == nil {
-			members = state.internWitnesses(task.Owner.Name, o.Members)
+			members = state.internWitnesses(task.ID, o.Members)
 		}
 		if change.Generation > task.Witnesses.Generation {
 			task.Witnesses = WitnessSet{Generation: change.Generation, Members: members}
@@ -141,15 +141,24 @@ func (s *State) matchTask(id ident.TaskID, expectedEpoch uint64) (Task, verdict)
 	return *task, succeeded
 }
 
-// internWitnesses returns a slice equal to members, shared with another task of the owner if possible. An owner's
-// tasks mostly have one set, so a short search finds it, and no table needs reference counts.
-func (s *State) internWitnesses(owner string, members []ident.Member) []ident.Member {
-	const searchLimit = 64
-	tasks := s.tasksByOwner[owner]
-	for index := 0; tasks != nil && index < min(len(tasks.values), searchLimit); index++ {
-		if existing := tasks.values[index].Witnesses.Members; slices.Equal(existing, members) {
-			return existing
-		}
+// internWitnesses returns a slice equal to members, shared with a nearby task of the pipeline if possible. Those mostly have
+// one set, so a short search finds it, and no table needs reference counts.
+func (s *State) internWitnesses(id ident.TaskID, members []ident.Member) []ident.Member {
+	if task := s.findTaskWithWitnesses(id, members); task != nil {
+		return task.Witnesses.Members
 	}
 	return slices.Clip(slices.Clone(members))
+}
+
+// findTaskWithWitnesses returns a task near id in its pipeline whose witnesses are members, or nil. The pipeline must exist.
+func (s *State) findTaskWithWitnesses(id ident.TaskID, members []ident.Member) *Task {
+	const searchDistance = 16
+	tasks := s.tasksByPipeline[id.Pipeline()]
+	index, _ := slices.BinarySearch(tasks.keys, id)
+	for _, task := range tasks.values[max(0, index-searchDistance):min(len(tasks.values), index+searchDistance)] {
+		if slices.Equal(task.Witnesses.Members, members) {
+			return task
+		}
+	}
+	return nil
 }

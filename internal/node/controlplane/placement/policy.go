@@ -10,7 +10,6 @@ package placement
 import (
 	"slices"
 
-	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/detector"
 	"furrow.example/furrow/internal/platform"
@@ -29,23 +28,23 @@ type Detector interface {
 
 // Policy chooses the followers and witnesses of the logs that this node owns.
 type Policy struct {
-	env      platform.Env
-	state    *controlstate.State
-	detector Detector
+	env       platform.Env
+	state     *controlstate.State
+	detector  Detector
+	witnesses *witnessChooser
 
 	// The remaining fields are derived from the membership on first use after it has changed.
 	isMembershipChanged bool
 	hasSeveralZones     bool
 	hasSeveralCells     bool
-	witnesses           []ident.Member
-	// witnessCandidateCount is the number of candidates when the witnesses were chosen.
-	witnessCandidateCount int
 }
 
 // New returns this node's Policy. Call it before other listeners of control use the Policy.
 func New(env platform.Env, control Control, detector Detector) *Policy {
 	policy := &Policy{env: env, state: control.State(), detector: detector, isMembershipChanged: true}
+	policy.witnesses = newWitnessChooser(policy.state)
 	control.Watch(func(change controlstate.Change) {
+		policy.witnesses.handleChange(change)
 		policy.isMembershipChanged = policy.isMembershipChanged || len(change.Nodes) > 0 || change.Voters
 	})
 	return policy
@@ -59,9 +58,6 @@ func (p *Policy) refreshMembership() {
 	upNodes := ListUpNodes(p.state)
 	p.hasSeveralZones = spansSeveralZones(upNodes)
 	p.hasSeveralCells = p.state.HasGeography() && slices.ContainsFunc(upNodes, func(node *controlstate.Node) bool { return !p.state.ShareCell(upNodes[0], node) })
-	if candidates := addDegradedCandidates(p.state, upNodes); p.needsNewWitnesses(candidates) {
-		p.witnesses, p.witnessCandidateCount = chooseWitnesses(p.state, candidates, p.env.Self.Name), len(candidates)
-	}
 }
 
 // CanOwn reports whether this node meets the requirements of task.

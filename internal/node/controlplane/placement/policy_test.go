@@ -169,7 +169,8 @@ func TestWitnessesAreSpreadAndStableUntilTwoAreStale(t *testing.T) {
 	c := newTestCluster(30, 12)
 	voters := listMembers(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 18, 19, 20, 21, 22, 23)
 	c.state.Reconfigure(voters)
-	witnesses := c.policy.ChooseWitnesses()
+	c.assignTask(producerTask, 0, 1)
+	witnesses := c.recordWitnesses(producerTask)
 	require.Len(t, witnesses, 11)
 	require.NotContains(t, witnesses, newMember(0))
 	require.GreaterOrEqual(t, c.countZones(witnesses...), 10)
@@ -177,23 +178,23 @@ func TestWitnessesAreSpreadAndStableUntilTwoAreStale(t *testing.T) {
 
 	c.markDown(witnesses[0])
 	c.applyOperation(newJoin(30, 12))
-	require.Equal(t, witnesses, c.policy.ChooseWitnesses())
+	require.Equal(t, witnesses, c.recordWitnesses(producerTask))
 	c.restartNode(witnesses[1])
-	require.Len(t, c.policy.ChooseWitnesses(), 11)
-	require.NotContains(t, c.policy.ChooseWitnesses(), witnesses[0])
-	require.NotContains(t, c.policy.ChooseWitnesses(), witnesses[1])
+	require.Len(t, c.recordWitnesses(producerTask), 11)
+	require.NotContains(t, c.recordWitnesses(producerTask), witnesses[0])
+	require.NotContains(t, c.recordWitnesses(producerTask), witnesses[1])
 }
 
 func TestWitnessesOfSmallClusterGrowAndNeverShrinkBelowThree(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(3, 3)
-	require.Equal(t, listMembers(0, 1, 2), c.policy.ChooseWitnesses())
+	require.Equal(t, listMembers(0, 1, 2), c.recordWitnesses(producerTask))
 	c.applyOperation(newJoin(3, 3))
-	require.Equal(t, listMembers(0, 1, 2, 3), c.policy.ChooseWitnesses())
+	require.Equal(t, listMembers(0, 1, 2, 3), c.recordWitnesses(producerTask))
 	c.markDown(newMember(2))
-	require.Equal(t, listMembers(0, 1, 3), c.policy.ChooseWitnesses())
+	require.Equal(t, listMembers(0, 1, 3), c.recordWitnesses(producerTask))
 	c.markDown(newMember(3))
-	require.Equal(t, listMembers(0, 1, 3), c.policy.ChooseWitnesses())
+	require.Equal(t, listMembers(0, 1, 3), c.recordWitnesses(producerTask))
 }
 
 func TestFailoverPrefersStandbyThenLikelyReplicas(t *testing.T) {

@@ -3,7 +3,6 @@ package placement
 import (
 	"slices"
 
-	"furrow.example/furrow/internal/base/rendezvous"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 )
@@ -16,24 +15,6 @@ const (
 	// maxEndangeredWitnessCount remaining members of a full set keep a majority after only two more losses.
 	maxEndangeredWitnessCount = 8
 )
-
-// The costs of a witness.
-const (
-	costWitnessVoter         = 1
-	costWitnessPerZoneMember = 2
-	// costWitnessVoterMajority keeps the loss of the control plane's quorum from also stopping follower replacement.
-	costWitnessVoterMajority = 100
-	// costWitnessOwner is highest because the owner is absent whenever a failover needs the witnesses.
-	costWitnessOwner = 1000
-)
-
-// ChooseWitnesses returns the witnesses that this node prefers for its logs, sorted; see fitWitnessesToZones.
-// The caller must not modify the result. It stays the same until two members are stale (one, if it has restarted or the set is small), the
-// cluster has grown, or only another set survives a zone's loss, because each change costs a consensus command.
-func (p *Policy) ChooseWitnesses() []ident.Member {
-	p.refreshMembership()
-	return p.witnesses
-}
 
 // addDegradedCandidates extends upNodes to minWitnessCount, because no log can be created with fewer witnesses. It
 // takes degraded nodes first, and then draining ones.
@@ -60,31 +41,6 @@ func needsSpareWitness(state *controlstate.State) bool {
 	return len(voters) > minWitnessCount && hasAbsentVoter && len(ListUpNodes(state)) == minWitnessCount
 }
 
-func (p *Policy) needsNewWitnesses(candidates []*controlstate.Node) bool {
-	candidateCount, validCount := len(candidates), countUpMembers(p.state, p.witnesses)
-	count, zoneLimit := fitWitnessesToZones(candidates)
-	switch {
-	case candidateCount < minWitnessCount && len(p.witnesses) >= minWitnessCount:
-		return false // A smaller set could not make a manifest durable.
-	case len(p.witnesses) < maxWitnessCount && count > validCount:
-		return true // An incomplete set takes every node.
-	case HasTooManyStaleWitnesses(p.state, p.witnesses):
-		return true
-	case zoneLimit < count && 2*slices.Min(countSurvivorsByZone(p.state, p.witnesses)) <= len(p.witnesses):
-		return true
-	case slices.ContainsFunc(p.witnesses, p.hasRestarted):
-		return true // It counts toward no bare majority, although the cluster looks complete.
-	default:
-		// A set from a much smaller cluster consists of the same early nodes as every other set of that time.
-		return candidateCount >= 2*p.witnessCandidateCount
-	}
-}
-
-func (p *Policy) hasRestarted(member ident.Member) bool {
-	node, found := p.state.Node(member.Name)
-	return found && node.Member != member && node.Status == controlstate.NodeUp
-}
-
 // HasTooManyStaleWitnesses reports whether a set must be replaced because members are absent, draining or restarted.
 func HasTooManyStaleWitnesses(state *controlstate.State, witnesses []ident.Member) bool {
 	staleCount := len(witnesses) - countUpMembers(state, witnesses)
@@ -95,16 +51,37 @@ func HasTooManyStaleWitnesses(state *controlstate.State, witnesses []ident.Membe
 	return staleCount > 1 || staleCount == 1 && (len(witnesses) < minTolerantWitnessCount || lacksOneAfterZoneLoss(state, witnesses))
 }
 
-// MustReplaceWitnesses reports whether the replacement of a set must not wait: because a drain waits for it, or because
-// stale members have left it with at most 8, or without a majority after the loss of some zone.
-func (p *Policy) MustReplaceWitnesses(witnesses []ident.Member) bool {
+// MustReplaceWitnesses reports whether the replacement of the witnesses of task must not wait: because a drain waits for it, or because
+// stale members have left it with at most 8, or without a majority after the loss of some zone or cell.
+func (p *Policy) MustReplaceWitnesses(task ident.TaskID, witnesses []ident.Member) bool {
 	isDraining := func(member ident.Member) bool {
 		node, found := p.state.Node(member.Name)
 		return found && node.Status == controlstate.NodeDraining
 	}
 	upCount := countUpMembers(p.state, witnesses)
 	return slices.ContainsFunc(witnesses, isDraining) || upCount < len(witnesses) && upCount <= maxEndangeredWitnessCount ||
-		!keepsMajorityAfterZoneLoss(p.state, witnesses) && keepsMajorityAfterZoneLoss(p.state, p.ChooseWitnesses())
+		isSafer(p.state, p.ChooseWitnesses(task), witnesses)
+}
+
+// isSafer reports whether only the first set keeps a majority after the loss of any zone, or else after that of any measured cell.
+func isSafer(state *controlstate.State, first, second []ident.Member) bool {
+	if keepsFirst := keepsMajorityAfterZoneLoss(state, first); keepsFirst != keepsMajorityAfterZoneLoss(state, second) {
+		return keepsFirst
+	}
+	return !keepsMajorityAfterCellLoss(state, second) && keepsMajorityAfterCellLoss(state, first)
+}
+
+func keepsMajorityAfterCellLoss(state *controlstate.State, witnesses []ident.Member) bool {
+	if !state.HasGeography() {
+		return true
+	}
+	counts := NewCellCounts(state)
+	for _, member := range witnesses {
+		if node, found := findUpNode(state, member); found {
+			counts.AddMember(node.GetCell())
+		}
+	}
+	return !slices.ContainsFunc(counts.cells, func(cell string) bool { return 2*(len(counts.cells)-counts.CountMembers(cell)) <= len(witnesses) })
 }
 
 func keepsMajorityAfterZoneLoss(state *controlstate.State, witnesses []ident.Member) bool {
@@ -167,35 +144,4 @@ func fitWitnessesToZones(candidates []*controlstate.Node) (count, zoneLimit int)
 		}
 	}
 	return maxCount, maxCount
-}
-
-// chooseWitnesses consumes candidates.
-func chooseWitnesses(state *controlstate.State, candidates []*controlstate.Node, owner string) []ident.Member {
-	key := rendezvous.NewKey("witnesses", owner)
-	isVoter := map[string]bool{}
-	for _, voter := range state.Voters() {
-		isVoter[voter.Name] = true
-	}
-	var witnesses []ident.Member
-	zoneCounts, voterCount := map[string]int{}, 0
-	count, zoneLimit := fitWitnessesToZones(candidates)
-	for len(witnesses) < count {
-		var best cheapest
-		for _, node := range candidates {
-			name := node.Member.Name
-			cost := zoneCounts[node.Zone]*costWitnessPerZoneMember + costIf(name == owner, costWitnessOwner)
-			if isVoter[name] {
-				cost += costWitnessVoter + costIf(voterCount >= maxWitnessCount/2, costWitnessVoterMajority)
-			}
-			best.offer(node, cost, key.Score(name))
-		}
-		witnesses = append(witnesses, best.node.Member)
-		zoneCounts[best.node.Zone]++
-		if isVoter[best.node.Member.Name] {
-			voterCount++
-		}
-		candidates = slices.DeleteFunc(candidates, func(node *controlstate.Node) bool { return node == best.node || zoneCounts[node.Zone] >= zoneLimit })
-	}
-	slices.SortFunc(witnesses, ident.Member.Compare)
-	return witnesses
 }

@@ -67,6 +67,7 @@ type Control interface {
 	State() *controlstate.State
 	Watch(listener func(controlstate.Change))
 	Propose(requestID uint64, operations []controlstate.Operation, timeout time.Duration, done func(results []error, err error))
+	ProposeDeferred(operations []controlstate.Operation, timeout time.Duration, done func(results []error, err error))
 	ConfirmDeletions(ids []ident.PipelineID, done func(deleted []ident.PipelineID))
 	IsMember() bool
 	IsConnected() bool
@@ -92,7 +93,7 @@ type DiskMarks interface {
 type Placement interface {
 	RankFollowers(task ident.TaskID, current []ident.Member, isExcluded func(ident.Member) bool) []ident.Member
 	IsConfinedToOneZone(followers ...ident.Member) bool
-	ChooseWitnesses() []ident.Member
-	MustReplaceWitnesses(members []ident.Member) bool
+	ChooseWitnesses(task ident.TaskID) []ident.Member
+	MustReplaceWitnesses(task ident.TaskID, members []ident.Member) bool
 	CanOwn(task *controlstate.Task) bool
 }

@@ -71,15 +71,15 @@ type testPolicy struct {
 	witnesses []ident.Member
 }
 
-func (p *testPolicy) ChooseWitnesses() []ident.Member {
+func (p *testPolicy) ChooseWitnesses(task ident.TaskID) []ident.Member {
 	if p.witnesses != nil {
 		return p.witnesses
 	}
-	return p.Policy.ChooseWitnesses()
+	return p.Policy.ChooseWitnesses(task)
 }
 
-func (p *testPolicy) MustReplaceWitnesses(members []ident.Member) bool {
-	return p.witnesses != nil || p.Policy.MustReplaceWitnesses(members)
+func (p *testPolicy) MustReplaceWitnesses(task ident.TaskID, members []ident.Member) bool {
+	return p.witnesses != nil || p.Policy.MustReplaceWitnesses(task, members)
 }
 
 // viewDetector reports exactly the nodes as failed that its view does not show as running, and those of suspects as Suspected.

@@ -233,7 +233,7 @@ func (l *Log) finishCopying() {
 		l.phase = phasePublishing
 		l.openSegment(complete[:followerCount])
 		if !l.witnesses.hasMembers() {
-			l.witnesses.moveTo(l.service.placement.ChooseWitnesses())
+			l.witnesses.moveTo(l.service.placement.ChooseWitnesses(l.task))
 		}
 	}
 }

@@ -89,7 +89,7 @@ func TestUnavailableLogResumesWhenOneReplicaReturns(t *testing.T) {
 	require.False(t, second.isAdopted)
 	require.Equal(t, errcode.DataUnavailable, second.log.Status().Code)
 	require.Contains(t, second.log.Status().Reason, replicas[2])
-	require.Equal(t, second.log.service.placement.ChooseWitnesses(), second.history.getRecord().Witnesses.Members)
+	require.Equal(t, second.log.service.placement.ChooseWitnesses(second.log.task), second.history.getRecord().Witnesses.Members)
 
 	c.Rejoin(replicas[2])
 	second.waitUntilCommitted(2 * time.Second)

@@ -52,7 +52,7 @@ func startLoadReporter(env platform.Env, control Control, listLogs func() []*Log
 		}
 		if len(operations) > 0 && !isProposing {
 			isProposing = true
-			control.Propose(0, operations, proposalTimeout, func([]error, error) { isProposing = false })
+			control.ProposeDeferred(operations, proposalTimeout, func([]error, error) { isProposing = false })
 		}
 	})
 	alarm.Reset(time.Duration(env.Random.Int64N(int64(loadInterval))))

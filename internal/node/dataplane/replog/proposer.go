@@ -16,6 +16,8 @@ const (
 	// proposalTimeout is long, because a proposal is resent under one request id and executes once. Each new proposal is
 	// another command, and those of all nodes would keep a lagging control plane from catching up.
 	proposalTimeout = 5 * time.Minute
+	// From minDeferringClusterSize, replacements are so frequent that sharing a command is worth a longer time without claims.
+	minDeferringClusterSize = 100
 	// stallTimeout is how long proposals may stay unexecuted before a log's status says so.
 	stallTimeout = 3 * time.Second
 )
@@ -65,9 +67,9 @@ func (p *witnessProposer) proposeChanges() {
 		return
 	}
 	p.isProposing = true
-	operations := buildSetWitnesses(ready[:min(len(ready), maxTasksPerProposal)])
+	operations := buildSetWitnesses(p.control.State(), ready[:min(len(ready), maxTasksPerProposal)])
 	p.stallDeadline = cmp.Or(p.stallDeadline, p.env.Clock.Now()+stallTimeout)
-	p.control.Propose(p.env.Random.Uint64(), operations, proposalTimeout, func(_ []error, err error) {
+	finishProposal := func(_ []error, err error) {
 		if p.isProposing = false; err == nil {
 			p.stallDeadline = 0
 		}
@@ -76,7 +78,13 @@ func (p *witnessProposer) proposeChanges() {
 		} else {
 			p.alarm.FireWithin(maxProposalDelay)
 		}
-	})
+	}
+	isAwaited := func(log *Log) bool { return !log.witnesses.hasMembers() || log.witnesses.isRangeRunningOut() }
+	if p.control.State().CountNodes() >= minDeferringClusterSize && !slices.ContainsFunc(ready, isAwaited) {
+		p.control.ProposeDeferred(operations, proposalTimeout, finishProposal)
+	} else {
+		p.control.Propose(p.env.Random.Uint64(), operations, proposalTimeout, finishProposal)
+	}
 }
 
 func (p *witnessProposer) isStalled() bool {
@@ -84,7 +92,7 @@ func (p *witnessProposer) isStalled() bool {
 }
 
 // buildSetWitnesses marks the next witness sets of logs as proposed, and returns one operation per distinct set.
-func buildSetWitnesses(logs []*Log) []controlstate.Operation {
+func buildSetWitnesses(state *controlstate.State, logs []*Log) []controlstate.Operation {
 	var groups []controlstate.SetWitnesses
 	for _, log := range logs {
 		next := log.witnesses.next
@@ -98,7 +106,7 @@ func buildSetWitnesses(logs []*Log) []controlstate.Operation {
 	}
 	operations := make([]controlstate.Operation, len(groups))
 	for position, group := range groups {
-		operations[position] = group
+		operations[position] = state.ShortenWitnessChange(group)
 	}
 	return operations
 }

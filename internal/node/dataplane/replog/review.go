@@ -37,7 +37,7 @@ func (s *Service) reviewMembers() {
 		}
 	}
 	if len(s.logs) > 0 && !s.witnessAlarm.IsPending() {
-		s.witnessAlarm.Reset(time.Duration(s.env.Random.IntN(len(s.control.State().Nodes())+1)) * witnessSpreadPerNode)
+		s.witnessAlarm.Reset(time.Duration(s.env.Random.IntN(s.control.State().CountNodes()+1)) * witnessSpreadPerNode)
 	}
 }
 
@@ -47,8 +47,9 @@ func (s *Service) reviewWitnesses() {
 		s.witnessAlarm.Reset(reviewDelay)
 		return
 	}
-	preferred, hasWaitingLog := s.placement.ChooseWitnesses(), false
+	hasWaitingLog := false
 	for _, log := range s.listLogs() {
+		preferred := s.placement.ChooseWitnesses(log.task)
 		if log.witnesses.wouldStartMove(preferred) && !s.admitWitnessChange(log.witnesses, preferred) {
 			hasWaitingLog = true
 			continue
@@ -71,7 +72,7 @@ func (s *Service) admitWitnessChange(client *witnessClient, preferred []ident.Me
 	members := client.current.Members
 	switch {
 	case len(members) < len(preferred) || client.isSalvaging || client.isRangeRunningOut() ||
-		slices.ContainsFunc(members, s.peers.isLost) || s.placement.MustReplaceWitnesses(members):
+		slices.ContainsFunc(members, s.peers.isLost) || s.placement.MustReplaceWitnesses(client.task, members):
 		isAdmitted = s.env.Budget.AdmitRepair(platform.WorkWitnessChange)
 	case remaining <= 0 || client.needsNewRange():
 		isAdmitted = s.env.Budget.AdmitOptional(platform.WorkWitnessChange)

@@ -324,7 +324,7 @@ func (s *simulation) requireRecovery() {
 	for _, h := range s.histories {
 		owner := h.findOwner()
 		s.waitUntil(10*time.Second, "the log has the preferred witnesses", func() bool {
-			return haveSameMembers(h.getRecord().Witnesses.Members, owner.log.service.placement.ChooseWitnesses())
+			return haveSameMembers(h.getRecord().Witnesses.Members, owner.log.service.placement.ChooseWitnesses(owner.log.task))
 		})
 		s.waitUntil(10*time.Second, "the log is repaired and restored", func() bool { return !owner.log.isUnderReplicated() && !owner.log.hasDamagedReplica() })
 		require.Empty(s.t, owner.log.Status().Code)

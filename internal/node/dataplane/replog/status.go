@@ -30,7 +30,7 @@ func (l *Log) isReplacingLostWitness() bool {
 	if !slices.ContainsFunc(members, l.peers.isLost) {
 		return false
 	}
-	preferred := l.service.placement.ChooseWitnesses()
+	preferred := l.service.placement.ChooseWitnesses(l.task)
 	return len(preferred) >= witness.MinSetSize && !haveSameMembers(members, preferred)
 }
 

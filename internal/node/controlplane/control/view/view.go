@@ -111,7 +111,7 @@ func (v *View) executeBatch(payload []byte) error {
 // isUrgent is false for the most frequent operations, for which no failover waits.
 func isUrgent(operation controlstate.Operation) bool {
 	switch operation.(type) {
-	case controlstate.SetLoad, controlstate.SetRecovery, controlstate.SetWitnesses:
+	case controlstate.SetLoad, controlstate.SetRecovery, controlstate.SetWitnesses, controlstate.SetWitnessesByDelta:
 		return false
 	default:
 		return true

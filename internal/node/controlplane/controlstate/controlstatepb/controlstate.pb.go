@@ -157,6 +157,7 @@ type Operation struct {
 	//	*Operation_SetLoad
 	//	*Operation_SetStandby
 	//	*Operation_SetWitnesses
+	//	*Operation_SetWitnessesByDelta
 	//	*Operation_RevokeToken
 	//	*Operation_ReleaseTask
 	//	*Operation_ReportConsumers
@@ -342,6 +343,15 @@ func (x *Operation) GetSetWitnesses() *SetWitnesses {
 	if x != nil {
 		if x, ok := x.Kind.(*Operation_SetWitnesses); ok {
 			return x.SetWitnesses
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetSetWitnessesByDelta() *SetWitnessesByDelta {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_SetWitnessesByDelta); ok {
+			return x.SetWitnessesByDelta
 		}
 	}
 	return nil
@@ -592,6 +602,10 @@ type Operation_SetWitnesses struct {
 	SetWitnesses *SetWitnesses `protobuf:"bytes,13,opt,name=set_witnesses,json=setWitnesses,proto3,oneof"`
 }
 
+type Operation_SetWitnessesByDelta struct {
+	SetWitnessesByDelta *SetWitnessesByDelta `protobuf:"bytes,16,opt,name=set_witnesses_by_delta,json=setWitnessesByDelta,proto3,oneof"`
+}
+
 type Operation_RevokeToken struct {
 	RevokeToken string `protobuf:"bytes,14,opt,name=revoke_token,json=revokeToken,proto3,oneof"`
 }
@@ -695,6 +709,8 @@ func (*Operation_SetLoad) isOperation_Kind() {}
 func (*Operation_SetStandby) isOperation_Kind() {}
 
 func (*Operation_SetWitnesses) isOperation_Kind() {}
+
+func (*Operation_SetWitnessesByDelta) isOperation_Kind() {}
 
 func (*Operation_RevokeToken) isOperation_Kind() {}
 
@@ -1603,6 +1619,76 @@ func (x *SetWitnesses) GetMembers() []*identpb.Member {
 	return nil
 }
 
+// SetWitnessesByDelta is the encoding of controlstate.SetWitnessesByDelta.
+type SetWitnessesByDelta struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Has only the added members.
+	Change        *SetWitnesses `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
+	Base          uint64        `protobuf:"fixed64,2,opt,name=base,proto3" json:"base,omitempty"`
+	KeptMask      uint32        `protobuf:"varint,3,opt,name=kept_mask,json=keptMask,proto3" json:"kept_mask,omitempty"`
+	MembersHash   uint64        `protobuf:"fixed64,4,opt,name=members_hash,json=membersHash,proto3" json:"members_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetWitnessesByDelta) Reset() {
+	*x = SetWitnessesByDelta{}
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetWitnessesByDelta) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetWitnessesByDelta) ProtoMessage() {}
+
+func (x *SetWitnessesByDelta) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetWitnessesByDelta.ProtoReflect.Descriptor instead.
+func (*SetWitnessesByDelta) Descriptor() ([]byte, []int) {
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *SetWitnessesByDelta) GetChange() *SetWitnesses {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *SetWitnessesByDelta) GetBase() uint64 {
+	if x != nil {
+		return x.Base
+	}
+	return 0
+}
+
+func (x *SetWitnessesByDelta) GetKeptMask() uint32 {
+	if x != nil {
+		return x.KeptMask
+	}
+	return 0
+}
+
+func (x *SetWitnessesByDelta) GetMembersHash() uint64 {
+	if x != nil {
+		return x.MembersHash
+	}
+	return 0
+}
+
 // Node is the encoding of controlstate.Node.
 type Node struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1628,7 +1714,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[16]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1726,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[16]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1739,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{16}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Node) GetMember() *identpb.Member {
@@ -1785,7 +1871,7 @@ type Pipeline struct {
 
 func (x *Pipeline) Reset() {
 	*x = Pipeline{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[17]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +1883,7 @@ func (x *Pipeline) String() string {
 func (*Pipeline) ProtoMessage() {}
 
 func (x *Pipeline) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[17]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +1896,7 @@ func (x *Pipeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pipeline.ProtoReflect.Descriptor instead.
 func (*Pipeline) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{17}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Pipeline) GetId() uint64 {
@@ -1923,7 +2009,7 @@ type ConsumerDeletion struct {
 
 func (x *ConsumerDeletion) Reset() {
 	*x = ConsumerDeletion{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[18]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2021,7 @@ func (x *ConsumerDeletion) String() string {
 func (*ConsumerDeletion) ProtoMessage() {}
 
 func (x *ConsumerDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[18]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2034,7 @@ func (x *ConsumerDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerDeletion.ProtoReflect.Descriptor instead.
 func (*ConsumerDeletion) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{18}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ConsumerDeletion) GetConsumer() string {
@@ -2013,7 +2099,7 @@ type StageCode struct {
 
 func (x *StageCode) Reset() {
 	*x = StageCode{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[19]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2111,7 @@ func (x *StageCode) String() string {
 func (*StageCode) ProtoMessage() {}
 
 func (x *StageCode) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[19]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2124,7 @@ func (x *StageCode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageCode.ProtoReflect.Descriptor instead.
 func (*StageCode) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{19}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StageCode) GetStageIndex() uint32 {
@@ -2081,7 +2167,7 @@ type TaskList struct {
 
 func (x *TaskList) Reset() {
 	*x = TaskList{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[20]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2179,7 @@ func (x *TaskList) String() string {
 func (*TaskList) ProtoMessage() {}
 
 func (x *TaskList) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[20]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2192,7 @@ func (x *TaskList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskList.ProtoReflect.Descriptor instead.
 func (*TaskList) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{20}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TaskList) GetMembers() []*identpb.Member {
@@ -2144,7 +2230,7 @@ type ExecutedRequests struct {
 
 func (x *ExecutedRequests) Reset() {
 	*x = ExecutedRequests{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[21]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2242,7 @@ func (x *ExecutedRequests) String() string {
 func (*ExecutedRequests) ProtoMessage() {}
 
 func (x *ExecutedRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[21]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2255,7 @@ func (x *ExecutedRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecutedRequests.ProtoReflect.Descriptor instead.
 func (*ExecutedRequests) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{21}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ExecutedRequests) GetIds() []uint64 {
@@ -2233,7 +2319,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[22]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2331,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[22]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2344,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{22}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Snapshot) GetClusterId() uint64 {
@@ -2419,7 +2505,7 @@ type SetWitnesses_Change struct {
 
 func (x *SetWitnesses_Change) Reset() {
 	*x = SetWitnesses_Change{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[23]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2431,7 +2517,7 @@ func (x *SetWitnesses_Change) String() string {
 func (*SetWitnesses_Change) ProtoMessage() {}
 
 func (x *SetWitnesses_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[23]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2563,7 @@ type TaskList_WitnessSet struct {
 
 func (x *TaskList_WitnessSet) Reset() {
 	*x = TaskList_WitnessSet{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[25]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2489,7 +2575,7 @@ func (x *TaskList_WitnessSet) String() string {
 func (*TaskList_WitnessSet) ProtoMessage() {}
 
 func (x *TaskList_WitnessSet) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[25]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2502,7 +2588,7 @@ func (x *TaskList_WitnessSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskList_WitnessSet.ProtoReflect.Descriptor instead.
 func (*TaskList_WitnessSet) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{20, 0}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *TaskList_WitnessSet) GetMemberIndexes() []uint32 {
@@ -2535,7 +2621,7 @@ type TaskList_Task struct {
 
 func (x *TaskList_Task) Reset() {
 	*x = TaskList_Task{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[26]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2547,7 +2633,7 @@ func (x *TaskList_Task) String() string {
 func (*TaskList_Task) ProtoMessage() {}
 
 func (x *TaskList_Task) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[26]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2560,7 +2646,7 @@ func (x *TaskList_Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskList_Task.ProtoReflect.Descriptor instead.
 func (*TaskList_Task) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{20, 1}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{21, 1}
 }
 
 func (x *TaskList_Task) GetId() uint64 {
@@ -2681,7 +2767,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2!.furrow.controlstate.v1.OperationR\n" +
 	"operations\x12#\n" +
-	"\rrequest_epoch\x18\x04 \x01(\x04R\frequestEpoch\"\xef\x10\n" +
+	"\rrequest_epoch\x18\x04 \x01(\x04R\frequestEpoch\"\xd3\x11\n" +
 	"\tOperation\x122\n" +
 	"\x04join\x18\x01 \x01(\v2\x1c.furrow.controlstate.v1.NodeH\x00R\x04join\x12@\n" +
 	"\tmark_down\x18\x02 \x01(\v2!.furrow.controlstate.v1.AdmissionH\x00R\bmarkDown\x12/\n" +
@@ -2699,7 +2785,8 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\bset_load\x18\x0f \x01(\v2\x1f.furrow.controlstate.v1.SetLoadH\x00R\asetLoad\x12E\n" +
 	"\vset_standby\x18\f \x01(\v2\".furrow.controlstate.v1.AssignmentH\x00R\n" +
 	"setStandby\x12K\n" +
-	"\rset_witnesses\x18\r \x01(\v2$.furrow.controlstate.v1.SetWitnessesH\x00R\fsetWitnesses\x12#\n" +
+	"\rset_witnesses\x18\r \x01(\v2$.furrow.controlstate.v1.SetWitnessesH\x00R\fsetWitnesses\x12b\n" +
+	"\x16set_witnesses_by_delta\x18\x10 \x01(\v2+.furrow.controlstate.v1.SetWitnessesByDeltaH\x00R\x13setWitnessesByDelta\x12#\n" +
 	"\frevoke_token\x18\x0e \x01(\tH\x00R\vrevokeToken\x12#\n" +
 	"\frelease_task\x18< \x01(\x06H\x00R\vreleaseTask\x12T\n" +
 	"\x10report_consumers\x18= \x01(\v2'.furrow.controlstate.v1.ReportConsumersH\x00R\x0freportConsumers\x12D\n" +
@@ -2802,7 +2889,12 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\"\xad\x04\n" +
+	"generation\"\xa7\x01\n" +
+	"\x13SetWitnessesByDelta\x12<\n" +
+	"\x06change\x18\x01 \x01(\v2$.furrow.controlstate.v1.SetWitnessesR\x06change\x12\x12\n" +
+	"\x04base\x18\x02 \x01(\x06R\x04base\x12\x1b\n" +
+	"\tkept_mask\x18\x03 \x01(\rR\bkeptMask\x12!\n" +
+	"\fmembers_hash\x18\x04 \x01(\x06R\vmembersHash\"\xad\x04\n" +
 	"\x04Node\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.furrow.ident.v1.MemberR\x06member\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1f\n" +
@@ -2928,7 +3020,7 @@ func file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP() []byte {
 	return file_furrow_controlstate_v1_controlstate_proto_rawDescData
 }
 
-var file_furrow_controlstate_v1_controlstate_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_furrow_controlstate_v1_controlstate_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_furrow_controlstate_v1_controlstate_proto_goTypes = []any{
 	(*Batch)(nil),               // 0: furrow.controlstate.v1.Batch
 	(*Request)(nil),             // 1: furrow.controlstate.v1.Request
@@ -2946,93 +3038,96 @@ var file_furrow_controlstate_v1_controlstate_proto_goTypes = []any{
 	(*SetLoad)(nil),             // 13: furrow.controlstate.v1.SetLoad
 	(*SetMinRevision)(nil),      // 14: furrow.controlstate.v1.SetMinRevision
 	(*SetWitnesses)(nil),        // 15: furrow.controlstate.v1.SetWitnesses
-	(*Node)(nil),                // 16: furrow.controlstate.v1.Node
-	(*Pipeline)(nil),            // 17: furrow.controlstate.v1.Pipeline
-	(*ConsumerDeletion)(nil),    // 18: furrow.controlstate.v1.ConsumerDeletion
-	(*StageCode)(nil),           // 19: furrow.controlstate.v1.StageCode
-	(*TaskList)(nil),            // 20: furrow.controlstate.v1.TaskList
-	(*ExecutedRequests)(nil),    // 21: furrow.controlstate.v1.ExecutedRequests
-	(*Snapshot)(nil),            // 22: furrow.controlstate.v1.Snapshot
-	(*SetWitnesses_Change)(nil), // 23: furrow.controlstate.v1.SetWitnesses.Change
-	nil,                         // 24: furrow.controlstate.v1.Node.LabelsEntry
-	(*TaskList_WitnessSet)(nil), // 25: furrow.controlstate.v1.TaskList.WitnessSet
-	(*TaskList_Task)(nil),       // 26: furrow.controlstate.v1.TaskList.Task
-	(*identpb.Member)(nil),      // 27: furrow.ident.v1.Member
-	(*CellSurvey)(nil),          // 28: furrow.controlstate.v1.CellSurvey
-	(*SetCell)(nil),             // 29: furrow.controlstate.v1.SetCell
-	(*SetHome)(nil),             // 30: furrow.controlstate.v1.SetHome
-	(*InheritedConsumer)(nil),   // 31: furrow.controlstate.v1.InheritedConsumer
-	(*v1.PipelineSpec)(nil),     // 32: furrow.v1.PipelineSpec
-	(*Layout)(nil),              // 33: furrow.controlstate.v1.Layout
-	(*Consumers)(nil),           // 34: furrow.controlstate.v1.Consumers
-	(*v1.StageSpec)(nil),        // 35: furrow.v1.StageSpec
+	(*SetWitnessesByDelta)(nil), // 16: furrow.controlstate.v1.SetWitnessesByDelta
+	(*Node)(nil),                // 17: furrow.controlstate.v1.Node
+	(*Pipeline)(nil),            // 18: furrow.controlstate.v1.Pipeline
+	(*ConsumerDeletion)(nil),    // 19: furrow.controlstate.v1.ConsumerDeletion
+	(*StageCode)(nil),           // 20: furrow.controlstate.v1.StageCode
+	(*TaskList)(nil),            // 21: furrow.controlstate.v1.TaskList
+	(*ExecutedRequests)(nil),    // 22: furrow.controlstate.v1.ExecutedRequests
+	(*Snapshot)(nil),            // 23: furrow.controlstate.v1.Snapshot
+	(*SetWitnesses_Change)(nil), // 24: furrow.controlstate.v1.SetWitnesses.Change
+	nil,                         // 25: furrow.controlstate.v1.Node.LabelsEntry
+	(*TaskList_WitnessSet)(nil), // 26: furrow.controlstate.v1.TaskList.WitnessSet
+	(*TaskList_Task)(nil),       // 27: furrow.controlstate.v1.TaskList.Task
+	(*identpb.Member)(nil),      // 28: furrow.ident.v1.Member
+	(*CellSurvey)(nil),          // 29: furrow.controlstate.v1.CellSurvey
+	(*SetCell)(nil),             // 30: furrow.controlstate.v1.SetCell
+	(*SetHome)(nil),             // 31: furrow.controlstate.v1.SetHome
+	(*InheritedConsumer)(nil),   // 32: furrow.controlstate.v1.InheritedConsumer
+	(*v1.PipelineSpec)(nil),     // 33: furrow.v1.PipelineSpec
+	(*Layout)(nil),              // 34: furrow.controlstate.v1.Layout
+	(*Consumers)(nil),           // 35: furrow.controlstate.v1.Consumers
+	(*v1.StageSpec)(nil),        // 36: furrow.v1.StageSpec
 }
 var file_furrow_controlstate_v1_controlstate_proto_depIdxs = []int32{
 	1,  // 0: furrow.controlstate.v1.Batch.requests:type_name -> furrow.controlstate.v1.Request
 	2,  // 1: furrow.controlstate.v1.Request.operations:type_name -> furrow.controlstate.v1.Operation
-	16, // 2: furrow.controlstate.v1.Operation.join:type_name -> furrow.controlstate.v1.Node
+	17, // 2: furrow.controlstate.v1.Operation.join:type_name -> furrow.controlstate.v1.Node
 	8,  // 3: furrow.controlstate.v1.Operation.mark_down:type_name -> furrow.controlstate.v1.Admission
-	27, // 4: furrow.controlstate.v1.Operation.drain:type_name -> furrow.ident.v1.Member
+	28, // 4: furrow.controlstate.v1.Operation.drain:type_name -> furrow.ident.v1.Member
 	8,  // 5: furrow.controlstate.v1.Operation.remove:type_name -> furrow.controlstate.v1.Admission
-	17, // 6: furrow.controlstate.v1.Operation.create_pipeline:type_name -> furrow.controlstate.v1.Pipeline
-	17, // 7: furrow.controlstate.v1.Operation.update_pipeline:type_name -> furrow.controlstate.v1.Pipeline
-	17, // 8: furrow.controlstate.v1.Operation.set_paused:type_name -> furrow.controlstate.v1.Pipeline
+	18, // 6: furrow.controlstate.v1.Operation.create_pipeline:type_name -> furrow.controlstate.v1.Pipeline
+	18, // 7: furrow.controlstate.v1.Operation.update_pipeline:type_name -> furrow.controlstate.v1.Pipeline
+	18, // 8: furrow.controlstate.v1.Operation.set_paused:type_name -> furrow.controlstate.v1.Pipeline
 	9,  // 9: furrow.controlstate.v1.Operation.assign:type_name -> furrow.controlstate.v1.Assignment
 	13, // 10: furrow.controlstate.v1.Operation.set_load:type_name -> furrow.controlstate.v1.SetLoad
 	9,  // 11: furrow.controlstate.v1.Operation.set_standby:type_name -> furrow.controlstate.v1.Assignment
 	15, // 12: furrow.controlstate.v1.Operation.set_witnesses:type_name -> furrow.controlstate.v1.SetWitnesses
-	5,  // 13: furrow.controlstate.v1.Operation.report_consumers:type_name -> furrow.controlstate.v1.ReportConsumers
-	7,  // 14: furrow.controlstate.v1.Operation.set_import:type_name -> furrow.controlstate.v1.StateImport
-	6,  // 15: furrow.controlstate.v1.Operation.set_orphaned_consumer:type_name -> furrow.controlstate.v1.SetOrphanedConsumer
-	14, // 16: furrow.controlstate.v1.Operation.set_min_revision:type_name -> furrow.controlstate.v1.SetMinRevision
-	12, // 17: furrow.controlstate.v1.Operation.set_degraded:type_name -> furrow.controlstate.v1.SetDegraded
-	11, // 18: furrow.controlstate.v1.Operation.set_recovery:type_name -> furrow.controlstate.v1.SetRecovery
-	27, // 19: furrow.controlstate.v1.Operation.cancel_drain:type_name -> furrow.ident.v1.Member
-	4,  // 20: furrow.controlstate.v1.Operation.set_spool_disk:type_name -> furrow.controlstate.v1.SetSpoolDisk
-	18, // 21: furrow.controlstate.v1.Operation.record_consumer_deletion:type_name -> furrow.controlstate.v1.ConsumerDeletion
-	3,  // 22: furrow.controlstate.v1.Operation.set_secret:type_name -> furrow.controlstate.v1.Secret
-	28, // 23: furrow.controlstate.v1.Operation.set_survey:type_name -> furrow.controlstate.v1.CellSurvey
-	29, // 24: furrow.controlstate.v1.Operation.set_cell:type_name -> furrow.controlstate.v1.SetCell
-	30, // 25: furrow.controlstate.v1.Operation.set_home:type_name -> furrow.controlstate.v1.SetHome
-	27, // 26: furrow.controlstate.v1.SetSpoolDisk.member:type_name -> furrow.ident.v1.Member
-	31, // 27: furrow.controlstate.v1.ReportConsumers.consumers:type_name -> furrow.controlstate.v1.InheritedConsumer
-	31, // 28: furrow.controlstate.v1.SetOrphanedConsumer.consumer:type_name -> furrow.controlstate.v1.InheritedConsumer
-	27, // 29: furrow.controlstate.v1.Admission.member:type_name -> furrow.ident.v1.Member
-	27, // 30: furrow.controlstate.v1.Assignment.owner:type_name -> furrow.ident.v1.Member
-	27, // 31: furrow.controlstate.v1.Recovery.complete_replicas:type_name -> furrow.ident.v1.Member
-	27, // 32: furrow.controlstate.v1.Recovery.former_replicas:type_name -> furrow.ident.v1.Member
-	10, // 33: furrow.controlstate.v1.SetRecovery.recovery:type_name -> furrow.controlstate.v1.Recovery
-	27, // 34: furrow.controlstate.v1.SetDegraded.member:type_name -> furrow.ident.v1.Member
-	23, // 35: furrow.controlstate.v1.SetWitnesses.tasks:type_name -> furrow.controlstate.v1.SetWitnesses.Change
-	27, // 36: furrow.controlstate.v1.SetWitnesses.members:type_name -> furrow.ident.v1.Member
-	27, // 37: furrow.controlstate.v1.Node.member:type_name -> furrow.ident.v1.Member
-	24, // 38: furrow.controlstate.v1.Node.labels:type_name -> furrow.controlstate.v1.Node.LabelsEntry
-	32, // 39: furrow.controlstate.v1.Pipeline.spec:type_name -> furrow.v1.PipelineSpec
-	19, // 40: furrow.controlstate.v1.Pipeline.retired_code:type_name -> furrow.controlstate.v1.StageCode
-	33, // 41: furrow.controlstate.v1.Pipeline.layout:type_name -> furrow.controlstate.v1.Layout
-	34, // 42: furrow.controlstate.v1.Pipeline.consumers:type_name -> furrow.controlstate.v1.Consumers
-	7,  // 43: furrow.controlstate.v1.Pipeline.imports:type_name -> furrow.controlstate.v1.StateImport
-	18, // 44: furrow.controlstate.v1.Pipeline.consumer_deletions:type_name -> furrow.controlstate.v1.ConsumerDeletion
-	35, // 45: furrow.controlstate.v1.StageCode.stage:type_name -> furrow.v1.StageSpec
-	27, // 46: furrow.controlstate.v1.TaskList.members:type_name -> furrow.ident.v1.Member
-	25, // 47: furrow.controlstate.v1.TaskList.witness_sets:type_name -> furrow.controlstate.v1.TaskList.WitnessSet
-	26, // 48: furrow.controlstate.v1.TaskList.tasks:type_name -> furrow.controlstate.v1.TaskList.Task
-	27, // 49: furrow.controlstate.v1.Snapshot.voters:type_name -> furrow.ident.v1.Member
-	16, // 50: furrow.controlstate.v1.Snapshot.nodes:type_name -> furrow.controlstate.v1.Node
-	17, // 51: furrow.controlstate.v1.Snapshot.pipelines:type_name -> furrow.controlstate.v1.Pipeline
-	20, // 52: furrow.controlstate.v1.Snapshot.tasks:type_name -> furrow.controlstate.v1.TaskList
-	21, // 53: furrow.controlstate.v1.Snapshot.proposals:type_name -> furrow.controlstate.v1.ExecutedRequests
-	21, // 54: furrow.controlstate.v1.Snapshot.submissions:type_name -> furrow.controlstate.v1.ExecutedRequests
-	27, // 55: furrow.controlstate.v1.Snapshot.drained_members:type_name -> furrow.ident.v1.Member
-	27, // 56: furrow.controlstate.v1.Snapshot.spool_disks:type_name -> furrow.ident.v1.Member
-	3,  // 57: furrow.controlstate.v1.Snapshot.secrets:type_name -> furrow.controlstate.v1.Secret
-	28, // 58: furrow.controlstate.v1.Snapshot.surveys:type_name -> furrow.controlstate.v1.CellSurvey
-	10, // 59: furrow.controlstate.v1.TaskList.Task.recovery:type_name -> furrow.controlstate.v1.Recovery
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	16, // 13: furrow.controlstate.v1.Operation.set_witnesses_by_delta:type_name -> furrow.controlstate.v1.SetWitnessesByDelta
+	5,  // 14: furrow.controlstate.v1.Operation.report_consumers:type_name -> furrow.controlstate.v1.ReportConsumers
+	7,  // 15: furrow.controlstate.v1.Operation.set_import:type_name -> furrow.controlstate.v1.StateImport
+	6,  // 16: furrow.controlstate.v1.Operation.set_orphaned_consumer:type_name -> furrow.controlstate.v1.SetOrphanedConsumer
+	14, // 17: furrow.controlstate.v1.Operation.set_min_revision:type_name -> furrow.controlstate.v1.SetMinRevision
+	12, // 18: furrow.controlstate.v1.Operation.set_degraded:type_name -> furrow.controlstate.v1.SetDegraded
+	11, // 19: furrow.controlstate.v1.Operation.set_recovery:type_name -> furrow.controlstate.v1.SetRecovery
+	28, // 20: furrow.controlstate.v1.Operation.cancel_drain:type_name -> furrow.ident.v1.Member
+	4,  // 21: furrow.controlstate.v1.Operation.set_spool_disk:type_name -> furrow.controlstate.v1.SetSpoolDisk
+	19, // 22: furrow.controlstate.v1.Operation.record_consumer_deletion:type_name -> furrow.controlstate.v1.ConsumerDeletion
+	3,  // 23: furrow.controlstate.v1.Operation.set_secret:type_name -> furrow.controlstate.v1.Secret
+	29, // 24: furrow.controlstate.v1.Operation.set_survey:type_name -> furrow.controlstate.v1.CellSurvey
+	30, // 25: furrow.controlstate.v1.Operation.set_cell:type_name -> furrow.controlstate.v1.SetCell
+	31, // 26: furrow.controlstate.v1.Operation.set_home:type_name -> furrow.controlstate.v1.SetHome
+	28, // 27: furrow.controlstate.v1.SetSpoolDisk.member:type_name -> furrow.ident.v1.Member
+	32, // 28: furrow.controlstate.v1.ReportConsumers.consumers:type_name -> furrow.controlstate.v1.InheritedConsumer
+	32, // 29: furrow.controlstate.v1.SetOrphanedConsumer.consumer:type_name -> furrow.controlstate.v1.InheritedConsumer
+	28, // 30: furrow.controlstate.v1.Admission.member:type_name -> furrow.ident.v1.Member
+	28, // 31: furrow.controlstate.v1.Assignment.owner:type_name -> furrow.ident.v1.Member
+	28, // 32: furrow.controlstate.v1.Recovery.complete_replicas:type_name -> furrow.ident.v1.Member
+	28, // 33: furrow.controlstate.v1.Recovery.former_replicas:type_name -> furrow.ident.v1.Member
+	10, // 34: furrow.controlstate.v1.SetRecovery.recovery:type_name -> furrow.controlstate.v1.Recovery
+	28, // 35: furrow.controlstate.v1.SetDegraded.member:type_name -> furrow.ident.v1.Member
+	24, // 36: furrow.controlstate.v1.SetWitnesses.tasks:type_name -> furrow.controlstate.v1.SetWitnesses.Change
+	28, // 37: furrow.controlstate.v1.SetWitnesses.members:type_name -> furrow.ident.v1.Member
+	15, // 38: furrow.controlstate.v1.SetWitnessesByDelta.change:type_name -> furrow.controlstate.v1.SetWitnesses
+	28, // 39: furrow.controlstate.v1.Node.member:type_name -> furrow.ident.v1.Member
+	25, // 40: furrow.controlstate.v1.Node.labels:type_name -> furrow.controlstate.v1.Node.LabelsEntry
+	33, // 41: furrow.controlstate.v1.Pipeline.spec:type_name -> furrow.v1.PipelineSpec
+	20, // 42: furrow.controlstate.v1.Pipeline.retired_code:type_name -> furrow.controlstate.v1.StageCode
+	34, // 43: furrow.controlstate.v1.Pipeline.layout:type_name -> furrow.controlstate.v1.Layout
+	35, // 44: furrow.controlstate.v1.Pipeline.consumers:type_name -> furrow.controlstate.v1.Consumers
+	7,  // 45: furrow.controlstate.v1.Pipeline.imports:type_name -> furrow.controlstate.v1.StateImport
+	19, // 46: furrow.controlstate.v1.Pipeline.consumer_deletions:type_name -> furrow.controlstate.v1.ConsumerDeletion
+	36, // 47: furrow.controlstate.v1.StageCode.stage:type_name -> furrow.v1.StageSpec
+	28, // 48: furrow.controlstate.v1.TaskList.members:type_name -> furrow.ident.v1.Member
+	26, // 49: furrow.controlstate.v1.TaskList.witness_sets:type_name -> furrow.controlstate.v1.TaskList.WitnessSet
+	27, // 50: furrow.controlstate.v1.TaskList.tasks:type_name -> furrow.controlstate.v1.TaskList.Task
+	28, // 51: furrow.controlstate.v1.Snapshot.voters:type_name -> furrow.ident.v1.Member
+	17, // 52: furrow.controlstate.v1.Snapshot.nodes:type_name -> furrow.controlstate.v1.Node
+	18, // 53: furrow.controlstate.v1.Snapshot.pipelines:type_name -> furrow.controlstate.v1.Pipeline
+	21, // 54: furrow.controlstate.v1.Snapshot.tasks:type_name -> furrow.controlstate.v1.TaskList
+	22, // 55: furrow.controlstate.v1.Snapshot.proposals:type_name -> furrow.controlstate.v1.ExecutedRequests
+	22, // 56: furrow.controlstate.v1.Snapshot.submissions:type_name -> furrow.controlstate.v1.ExecutedRequests
+	28, // 57: furrow.controlstate.v1.Snapshot.drained_members:type_name -> furrow.ident.v1.Member
+	28, // 58: furrow.controlstate.v1.Snapshot.spool_disks:type_name -> furrow.ident.v1.Member
+	3,  // 59: furrow.controlstate.v1.Snapshot.secrets:type_name -> furrow.controlstate.v1.Secret
+	29, // 60: furrow.controlstate.v1.Snapshot.surveys:type_name -> furrow.controlstate.v1.CellSurvey
+	10, // 61: furrow.controlstate.v1.TaskList.Task.recovery:type_name -> furrow.controlstate.v1.Recovery
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_furrow_controlstate_v1_controlstate_proto_init() }
@@ -3057,6 +3152,7 @@ func file_furrow_controlstate_v1_controlstate_proto_init() {
 		(*Operation_SetLoad)(nil),
 		(*Operation_SetStandby)(nil),
 		(*Operation_SetWitnesses)(nil),
+		(*Operation_SetWitnessesByDelta)(nil),
 		(*Operation_RevokeToken)(nil),
 		(*Operation_ReleaseTask)(nil),
 		(*Operation_ReportConsumers)(nil),
@@ -3083,7 +3179,7 @@ func file_furrow_controlstate_v1_controlstate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_controlstate_v1_controlstate_proto_rawDesc), len(file_furrow_controlstate_v1_controlstate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
