@@ -37,6 +37,11 @@ func newPeerFilter(env platform.Env, state *controlstate.State) *peerFilter {
 	return &peerFilter{Network: env.Network, versionFilter: newVersionFilter(env, state), reportedPeers: map[string]ident.Member{}}
 }
 
+// FilterPeers returns the equivalent of Service.Network for a simulated member without a Service, whose view is state.
+func FilterPeers(env platform.Env, state *controlstate.State) platform.Network {
+	return newPeerFilter(env, state)
+}
+
 func (f *peerFilter) Send(to string, service platform.Service, class platform.Class, message platform.Message) {
 	if !f.maySend(to, message) {
 		service, class, message = platform.ServiceControl, platform.ClassUrgent, f.newVersionProbe()
