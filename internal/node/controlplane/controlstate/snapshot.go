@@ -178,7 +178,7 @@ func (s *State) Replace(newer *State) {
 	change.Secrets = appendDifferences(change.Secrets, &s.secrets, &newer.secrets,
 		func(a, b *Secret) bool { return a.GetKeyId() == b.GetKeyId() && a.GetVersion() == b.GetVersion() })
 	// A node's version starts again after its removal.
-	change.Nodes = appendDifferences(change.Nodes, &s.nodes, &newer.nodes, func(a, b *Node) bool {
+	change.Nodes = appendDifferences(change.Nodes, &s.nodes.table, &newer.nodes.table, func(a, b *Node) bool {
 		return a.Version == b.Version && a.Member == b.Member && a.Status == b.Status && a.JoinCount == b.JoinCount
 	})
 	change.Pipelines = appendDifferences(change.Pipelines, &s.pipelines, &newer.pipelines,

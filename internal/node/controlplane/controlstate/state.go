@@ -22,7 +22,7 @@ type State struct {
 	protocolVersion uint32
 	fadeTimeoutMs   uint32 // See SetFadeTimeout.
 
-	nodes           table[string, *Node]
+	nodes           nodeTable
 	revokedNames    table[string, struct{}]
 	drainedMembers  table[string, ident.Member] // Removed while draining.
 	spoolDisks      table[string, ident.Member] // See SetSpoolDisk.

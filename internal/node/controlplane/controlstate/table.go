@@ -56,6 +56,30 @@ func (t *table[K, V]) unshareValues() {
 	}
 }
 
+// nodeTable is a table with a hash index, because most decisions look up several nodes by name.
+type nodeTable struct {
+	table[string, *Node]
+	byName map[string]*Node
+}
+
+func (t *nodeTable) get(name string) (node *Node, found bool) {
+	node, found = t.byName[name]
+	return node, found
+}
+
+func (t *nodeTable) put(name string, node *Node) {
+	if t.byName == nil {
+		t.byName = map[string]*Node{}
+	}
+	t.byName[name] = node
+	t.table.put(name, node)
+}
+
+func (t *nodeTable) remove(name string) {
+	delete(t.byName, name)
+	t.table.remove(name)
+}
+
 // taskIndex groups task records by a key. It holds no empty group.
 type taskIndex[K comparable] map[K]*table[ident.TaskID, *Task]
 

@@ -28,10 +28,27 @@ func RankVoters(state *controlstate.State, subject string) []string {
 			names = append(names, voter.Name)
 		}
 	}
-	key := rendezvous.NewKey("deciders", subject)
+	key := newDeciderKey(subject)
 	slices.SortFunc(names, func(a, b string) int { return cmp.Compare(key.Score(a), key.Score(b)) })
 	return append(names, degradedNames...)
 }
+
+// newFirstVoterTest returns a test of whether voter is the first result of RankVoters for a node that does not vote. It looks
+// up no record, so that it can be applied to all nodes.
+func newFirstVoterTest(state *controlstate.State, voter string) func(subject string) bool {
+	voters := RankVoters(state, "")
+	if len(voters) == 0 || state.IsDegraded(voters[0]) || state.IsDegraded(voter) || !slices.Contains(voters, voter) {
+		return func(string) bool { return len(voters) > 0 && voters[0] == voter }
+	}
+	voters = slices.DeleteFunc(voters, state.IsDegraded)
+	return func(subject string) bool {
+		key := newDeciderKey(subject)
+		score := key.Score(voter)
+		return !slices.ContainsFunc(voters, func(other string) bool { return key.Score(other) < score })
+	}
+}
+
+func newDeciderKey(subject string) rendezvous.Key { return rendezvous.NewKey("deciders", subject) }
 
 // ListDeciders returns the voters that normally decide about the named node, in the order in which they act.
 func ListDeciders(state *controlstate.State, name string) []string {
@@ -55,15 +72,26 @@ func chooseObservers(state *controlstate.State, name string) []ident.Member {
 	// The node's own zone fails together with it, so it comes after every other zone.
 	zoneUseCounts := map[string]int{own.Zone: maxObserverCount}
 	var observers []ident.Member
+	nodes := state.Nodes()
+	scores := make([]uint64, len(nodes))
+	for index, node := range nodes {
+		scores[index] = key.Score(node.Member.Name)
+	}
 	for index := range maxObserverCount {
+		leastUseCount := 0
+		if state.HasGeography() {
+			leastUseCount = min(0, rateObserverDistance(0, index, 0))
+		}
 		var best *controlstate.Node
 		var bestUseCount int
 		var bestScore uint64
-		for _, node := range state.Nodes() {
-			if node == own || node.Status == controlstate.NodeDown || slices.Contains(observers, node.Member) {
+		for nodeIndex, node := range nodes {
+			score := scores[nodeIndex]
+			cannotWin := best != nil && bestUseCount == leastUseCount && score >= bestScore
+			if cannotWin || node == own || node.Status == controlstate.NodeDown || slices.Contains(observers, node.Member) {
 				continue
 			}
-			useCount, score := zoneUseCounts[node.Zone], key.Score(node.Member.Name)
+			useCount := zoneUseCounts[node.Zone]
 			if state.HasGeography() {
 				useCount = rateObserverDistance(state.CountHops(own.GetCell(), node.GetCell()), index, useCount)
 			}

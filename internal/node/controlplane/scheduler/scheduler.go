@@ -177,7 +177,7 @@ func (s *Scheduler) handleChange(change controlstate.Change) {
 	for _, name := range change.Nodes {
 		s.scheduleNode(name)
 		if node, found := state.Node(name); found && node.Status == controlstate.NodeUp {
-			s.sweeper.scheduleEarlySweep() // The node may be the one that waiting tasks need.
+			s.sweeper.handleUpNode()
 		}
 	}
 	for _, id := range change.Tasks {

@@ -64,8 +64,9 @@ func (v *view) rankSelf(subject string) int {
 func (v *view) newPipelineRanker() func(ident.PipelineID) int {
 	ownRank, voterCount := uint64(v.rankSelf("")), uint64(max(1, len(detector.RankVoters(v.state, ""))))
 	awaitsCapacity := func(task *controlstate.Task) bool { return task.Owner.IsZero() && v.reservesCapacity(task.ID) }
+	hasUnplacedTask := len(v.state.TasksOwnedBy("")) > 0
 	return func(id ident.PipelineID) int {
-		if slices.ContainsFunc(v.state.TasksOfPipeline(id), awaitsCapacity) {
+		if hasUnplacedTask && slices.ContainsFunc(v.state.TasksOfPipeline(id), awaitsCapacity) {
 			return int(ownRank)
 		}
 		return int((uint64(id) + ownRank) % voterCount)

@@ -18,7 +18,11 @@ import (
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
-const maxListedPipelines = 50
+const (
+	maxListedPipelines = 50
+	// pipelinesPerEvent takes about 2 ms.
+	pipelinesPerEvent = 200
+)
 
 // Control is the part of control.Service that an overview uses.
 type Control interface {
@@ -70,33 +74,47 @@ func (s *Service) DescribeCluster(request *furrowv1.GetOverviewRequest, done fun
 		}
 		preferredNodes = append(preferredNodes, ListPerNodeHosts(s.state.Nodes(), pipeline)...)
 	}
-	s.sampler.refreshSamples(preferredNodes, func() { done(s.buildOverview(request)) })
+	s.sampler.refreshSamples(preferredNodes, func() {
+		overview := &furrowv1.Overview{HealthCounts: map[string]uint32{}, Activity: newActivity()}
+		s.addPipelines(overview, s.state.Pipelines(), strings.ToLower(request.GetFilter()), func() {
+			s.finishOverview(overview, request)
+			done(overview)
+		})
+	})
 }
 
-func (s *Service) buildOverview(request *furrowv1.GetOverviewRequest) *furrowv1.Overview {
-	overview := &furrowv1.Overview{
-		Node:           s.env.Self.Name,
-		IsDetached:     !s.control.IsConnected(),
-		MaxSampleAgeMs: uint64(s.sampler.getMaxAge().Milliseconds()),
-		VoterCount:     uint32(len(s.state.Voters())),
-		Nodes:          s.describeSampledNodes(),
-		HealthCounts:   map[string]uint32{},
-		Activity:       newActivity(),
-		PipelineCount:  uint32(len(s.state.Pipelines())),
-		Events:         s.timeline.describeEvents(s.sampler),
-	}
-	var matches []*furrowv1.PipelineSummary
-	filter := strings.ToLower(request.GetFilter())
-	for _, pipeline := range s.state.Pipelines() {
+// addPipelines counts each of pipelines, and lists those that match filter. Many take several events, so that they delay no heartbeat.
+func (s *Service) addPipelines(overview *furrowv1.Overview, pipelines []*controlstate.Pipeline, filter string, done func()) {
+	for _, listed := range pipelines[:min(len(pipelines), pipelinesPerEvent)] {
+		pipeline, found := s.state.Pipeline(listed.ID)
+		if !found {
+			continue
+		}
 		tasks := s.inspectTasks(pipeline)
 		summary := &furrowv1.PipelineSummary{Name: pipeline.Spec.GetName(), Activity: sumPipeline(pipeline, tasks), Health: summarizeHealth(tasks)}
 		summary.Health = AddNodeTaskHealth(summary.Health, s.summarizeNodeTasks(pipeline)...)
+		overview.PipelineCount++
 		overview.HealthCounts[summary.GetHealth().GetState()]++
 		addActivity(overview.GetActivity(), summary.GetActivity())
 		if strings.Contains(strings.ToLower(summary.GetName()), filter) {
-			matches = append(matches, summary)
+			overview.Pipelines = append(overview.Pipelines, summary)
 		}
 	}
+	if len(pipelines) <= pipelinesPerEvent {
+		done()
+		return
+	}
+	s.env.Clock.AfterFunc(0, func() { s.addPipelines(overview, pipelines[pipelinesPerEvent:], filter, done) })
+}
+
+func (s *Service) finishOverview(overview *furrowv1.Overview, request *furrowv1.GetOverviewRequest) {
+	overview.Node, overview.IsDetached, overview.VoterCount = s.env.Self.Name, !s.control.IsConnected(), uint32(len(s.state.Voters()))
+	overview.MaxSampleAgeMs = uint64(s.sampler.getMaxAge().Milliseconds())
+	overview.Nodes, overview.Events = s.describeSampledNodes(), s.timeline.describeEvents(s.sampler)
+	matches := slices.DeleteFunc(overview.GetPipelines(), func(summary *furrowv1.PipelineSummary) bool {
+		_, found := s.state.PipelineByName(summary.GetName())
+		return !found
+	})
 	slices.SortFunc(matches, func(a, b *furrowv1.PipelineSummary) int {
 		return cmp.Or(health.CompareSeverity(b.GetHealth(), a.GetHealth()), cmp.Compare(a.GetName(), b.GetName()))
 	})
@@ -113,5 +131,4 @@ func (s *Service) buildOverview(request *furrowv1.GetOverviewRequest) *furrowv1.
 	if pipeline, found := s.state.PipelineByName(name); found {
 		overview.Detail = s.describePipeline(pipeline)
 	}
-	return overview
 }

@@ -110,7 +110,7 @@ func buildFleetState(t testing.TB) *controlstate.State {
 			state.Reconfigure([]ident.Member{state.Nodes()[0].Member})
 		}
 	}
-	members, witnesses := make([]ident.Member, 600), make([][]ident.Member, 600)
+	members := make([]ident.Member, 600)
 	for index := range members {
 		members[index] = ident.Member{Name: fmt.Sprint("tractor-", index), Disk: random.Uint64(), Incarnation: random.Uint64()}
 		execute(controlstate.Join{Node: controlstate.Node{
@@ -130,14 +130,15 @@ func buildFleetState(t testing.TB) *controlstate.State {
 			inputs = []string{name}
 		}
 		execute(controlstate.CreatePipeline{ID: id, Spec: spec})
+		var witnesses []ident.Member
+		for range 11 {
+			witnesses = append(witnesses, members[random.IntN(len(members))])
+		}
 		for _, task := range state.TasksOfPipeline(id) {
 			owner := random.IntN(len(members))
-			for len(witnesses[owner]) < 11 {
-				witnesses[owner] = append(witnesses[owner], members[random.IntN(len(members))])
-			}
 			execute(controlstate.Assign{Task: task.ID, Owner: members[owner], Standby: members[random.IntN(len(members))].Name})
 			execute(controlstate.SetWitnesses{
-				Tasks: []controlstate.TaskWitnessChange{{Task: task.ID, Epoch: 1, Generation: 1}}, Members: slices.Clone(witnesses[owner]),
+				Tasks: []controlstate.TaskWitnessChange{{Task: task.ID, Epoch: 1, Generation: 1}}, Members: witnesses,
 			})
 		}
 	}
