@@ -27,7 +27,8 @@ func findFailure(t *testing.T, overview *furrowv1.Overview) *furrowv1.Event {
 
 func TestSilentNodesAreNotLiveWithoutAQuorum(t *testing.T) {
 	f := startFixture(t, 5, "handler: identity, constraints: {name: n5}")
-	f.requireHealthy(0)
+	require.NoError(t, f.Await(func(done func(error)) { f.Node("n1").Scheduler.Move(f.ingest, "n4", time.Minute, done) }))
+	f.requireHealthy(3 * time.Second)
 	for _, name := range []string{"n3", "n4", "n5"} {
 		f.World.Host(name).Crash()
 	}

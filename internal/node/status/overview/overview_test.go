@@ -139,3 +139,11 @@ func TestSamplesFromBeforeAQuorumLossAreNotShown(t *testing.T) {
 	fleet.IsDetached = true
 	require.Equal(t, map[string]uint32{"running": 50, "unknown": 50}, fleet.GetOverview(pollInterval, nil).GetActivity().GetTaskCounts())
 }
+
+func TestOverviewOfManyPipelinesCoversThemAll(t *testing.T) {
+	fleet := overviewtest.NewFleet(20, 450)
+	result := fleet.GetOverview(0, &furrowv1.GetOverviewRequest{Filter: overviewtest.FormatPipelineName(450)})
+	require.EqualValues(t, 450, result.GetPipelineCount())
+	require.EqualValues(t, 1, result.GetMatchingPipelineCount())
+	require.Equal(t, overviewtest.FormatPipelineName(450), result.GetPipelines()[0].GetName())
+}
