@@ -6,7 +6,7 @@ import (
 	"furrow.example/furrow/internal/platform/vfs"
 )
 
-// committer waits for Conditions.SyncDelay in a timer of the loop, and then lets the system's committer sync the real file.
+// committer waits for Conditions.SyncDelay in a timer of the loop, and then passes the commit to the system's committer.
 type committer struct {
 	vfs.Committer
 	loop vfs.EventLoop
@@ -30,21 +30,60 @@ func (c committer) StartCommit(commit vfs.Commit, done func(vfs.FileStatus, erro
 	}
 	target.fs.startSync()
 	finish := func(status vfs.FileStatus, err error) {
-		if err == nil {
-			target.reportSync()
-		}
+		target.finishAsyncFlush(err == nil)
 		target.fs.finishSync()
 		done(status, err)
 	}
 	writes, size, delay := target.captureUnsynced()
 	c.loop.AfterFunc(delay, func() {
-		// A real node's write is part of the asynchronous commit, so it wakes no thread of the runtime either.
-		if err := target.flushWrites(target.raw, writes, size); err != nil {
+		if err := target.startAsyncFlush(writes, size); err != nil {
 			finish(vfs.FileStatus{}, err)
-		} else if target.backing != target.system { // The file is on tmpfs, and Config.WaitsInKernel is not set.
-			finish(statOnTmpfs(commit.Path))
+		} else if target.backing == target.system {
+			commit.File = target.system
+			c.Committer.StartCommit(commit, finish)
+		} else if _, err := target.backing.WriteAt(commit.Data, commit.Offset); err != nil { // A tmpfsFile never waits.
+			finish(vfs.FileStatus{}, err)
 		} else {
-			c.Committer.StartCommit(vfs.Commit{File: target.system, Path: commit.Path}, finish)
+			finish(statOnTmpfs(commit.Path))
 		}
 	})
+}
+
+// startAsyncFlush is flushWrites, but leaves it to the caller to perform the last of writes.
+func (f *file) startAsyncFlush(writes []write, size int64) error {
+	if len(writes) == 0 { // The commit only extends the file with zeros.
+		return f.flushWrites(nil, size)
+	}
+	last := writes[len(writes)-1]
+	if err := f.flushWrites(writes[:len(writes)-1], size); err != nil {
+		return err
+	}
+	f.fs.mutex.Lock()
+	defer f.fs.mutex.Unlock()
+	f.isFlushing = true
+	return f.fs.undo.recordOverwrite(f.path, f.backing, last)
+}
+
+func (f *file) finishAsyncFlush(isDurable bool) {
+	f.fs.mutex.Lock()
+	defer f.fs.mutex.Unlock()
+	if isDurable {
+		f.unreported = append(f.unreported, f.takeFlushingWrite()...)
+		f.fs.reportFlushedWrites(f.fileState)
+	}
+	f.isFlushing = false
+}
+
+// takeFlushingWrite removes the write that the system's committer has, if any, from unsynced.
+func (s *fileState) takeFlushingWrite() (taken []write) {
+	if s.isFlushing {
+		taken, s.unsynced, s.isFlushing = s.unsynced[:1:1], s.unsynced[1:], false
+	}
+	return taken
+}
+
+// completeFlushes lets the writes whose delay has passed survive the end of the process, which may cancel an asynchronous one.
+func (f *FS) completeFlushes(state *fileState) error {
+	f.reportFlushedWrites(state)
+	return f.persistWrites(state.path, state.takeFlushingWrite())
 }

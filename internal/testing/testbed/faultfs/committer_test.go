@@ -2,6 +2,7 @@ package faultfs
 
 import (
 	"context"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -40,4 +41,30 @@ func TestAsyncCommitIsDurableOnlyAfterTheDelay(t *testing.T) {
 	require.Equal(t, map[string]string{"file": "first,second"}, disk.readRealFiles())
 	require.Equal(t, []string{"first,", "second"}, disk.synced)
 	require.EqualValues(t, 1, disk.GetStats().SyncCount)
+}
+
+// stalledCommitter never performs its commit.
+type stalledCommitter struct {
+	vfs.Committer
+	onStart func()
+}
+
+func (c stalledCommitter) StartCommit(vfs.Commit, func(vfs.FileStatus, error)) { c.onStart() }
+
+func TestCommitThatTheSystemHasSurvivesAPowerCutAndIsReported(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		disk, loop := newTestDisk(t), eventloop.New(time.Now)
+		disk.config.WaitsInKernel = true
+		opened := disk.write("file", 0, "")
+		require.NoError(t, disk.SyncDirectory(disk.config.DataDirectory))
+		ctx, stopLoop := context.WithCancel(t.Context())
+		committer{stalledCommitter{onStart: stopLoop}, loop}.StartCommit(vfs.Commit{File: opened, Data: []byte("data")}, nil)
+		loop.Run(ctx)
+		require.Empty(t, disk.synced)
+
+		require.NoError(t, disk.CutPower(rand.New(rand.NewPCG(seed, 0))))
+		require.Equal(t, map[string]string{"file": "data"}, disk.readRealFiles())
+		require.Equal(t, []string{"data"}, disk.synced)
+	}
 }

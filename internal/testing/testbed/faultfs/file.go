@@ -26,6 +26,8 @@ type fileState struct {
 	hasUnsyncedName  bool
 	// unreported holds the writes that are in the real file while its fsync runs. They survive the process.
 	unreported []write
+	// isFlushing is set while the system's committer has the first write of unsynced.
+	isFlushing bool
 	// syncMutex serializes the calls of Sync. It is taken before FS.mutex.
 	syncMutex sync.Mutex
 }
@@ -34,8 +36,8 @@ type fileState struct {
 type file struct {
 	*fileState
 	fs *FS
-	// system is the real file, and raw is its optimizeForTmpfs. backing is system with Config.WaitsInKernel, and otherwise raw.
-	system, raw, backing vfs.File
+	// system is the real file. backing is the same with Config.WaitsInKernel, and otherwise its optimizeForTmpfs.
+	system, backing vfs.File
 }
 
 func (f *file) WriteAt(data []byte, offset int64) (int, error) {
@@ -100,10 +102,12 @@ func (f *file) Sync() error {
 	defer f.syncMutex.Unlock()
 	writes, size, delay := f.captureUnsynced()
 	f.fs.waitForDevice(delay)
-	if err := errors.Join(f.flushWrites(f.backing, writes, size), f.backing.Sync()); err != nil {
+	if err := errors.Join(f.flushWrites(writes, size), f.backing.Sync()); err != nil {
 		return err
 	}
-	f.reportSync()
+	f.fs.mutex.Lock()
+	defer f.fs.mutex.Unlock()
+	f.fs.reportFlushedWrites(f.fileState)
 	return nil
 }
 
@@ -114,17 +118,11 @@ func (f *file) captureUnsynced() (writes []write, size int64, delay time.Duratio
 	return slices.Clone(f.unsynced), f.size, f.fs.conditions.SyncDelay
 }
 
-func (f *file) reportSync() {
-	f.fs.mutex.Lock()
-	defer f.fs.mutex.Unlock()
-	f.fs.reportFlushedWrites(f.fileState)
-}
-
-func (f *file) flushWrites(target vfs.File, writes []write, size int64) error {
+func (f *file) flushWrites(writes []write, size int64) error {
 	f.fs.mutex.Lock()
 	defer f.fs.mutex.Unlock()
 	for _, pending := range writes {
-		if err := f.fs.writeThrough(f.path, target, pending); err != nil {
+		if err := f.fs.writeThrough(f.path, f.backing, pending); err != nil {
 			return err
 		}
 	}

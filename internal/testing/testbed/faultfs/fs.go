@@ -103,9 +103,9 @@ func (f *FS) Open(path string) (vfs.File, error) {
 		return nil, err
 	}
 	f.files[path] = state
-	opened := &file{fileState: state, fs: f, system: backing, raw: optimizeForTmpfs(backing), backing: backing}
+	opened := &file{fileState: state, fs: f, system: backing, backing: backing}
 	if !f.config.WaitsInKernel {
-		opened.backing = opened.raw
+		opened.backing = optimizeForTmpfs(backing)
 	}
 	return opened, nil
 }
@@ -162,7 +162,7 @@ func (f *FS) CrashProcess() error {
 	f.mutex.Lock()
 	var err error
 	for _, state := range f.files {
-		f.reportFlushedWrites(state)
+		err = errors.Join(err, f.completeFlushes(state))
 		err = errors.Join(err, f.persistWrites(state.path, state.unsynced))
 	}
 	return err
@@ -174,7 +174,7 @@ func (f *FS) CutPower(random *rand.Rand) error {
 	f.mutex.Lock()
 	var err error
 	for path, state := range f.files {
-		f.reportFlushedWrites(state)
+		err = errors.Join(err, f.completeFlushes(state))
 		switch isTorn := random.IntN(2) == 0; {
 		case isTorn:
 			err = errors.Join(err, f.persistWrites(path, tearWrites(state.unsynced, random)))
