@@ -52,6 +52,7 @@ func (l *Log) commitEntries(commitIndex uint64) {
 	l.assertCommittable(commitIndex)
 	byteCount := l.markCommitted(commitIndex)
 	l.service.uncommittedBytes -= byteCount
+	l.service.server.pacer.recordBytes(byteCount)
 	l.window.RecordCommit(byteCount, l.env.Clock.Now())
 	l.local.NoteCommit(l.epoch, commitIndex)
 	l.observer.OnCommit(commitIndex)

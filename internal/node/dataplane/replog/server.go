@@ -126,6 +126,7 @@ func (s *server) serveWrite(origin request, write *replogpb.Write) {
 	if class != platform.ClassUrgent {
 		class = platform.ClassData
 	}
+	s.pacer.recordBytes(int64(byteCount))
 	message := &replogpb.Message{Body: &replogpb.Message_WriteReply{WriteReply: reply}}
 	s.replyAfterDelayedSync(origin, class, s.pacer.chooseFollowerDelay(origin.from, write), message)
 }

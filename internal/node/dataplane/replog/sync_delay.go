@@ -18,6 +18,10 @@ const (
 	maxOwnerSyncDelay = 40 * time.Millisecond
 	// minSharedSyncPercent is how many other writes must be expected within a delay, in percent.
 	minSharedSyncPercent = 50
+	// A shorter delay belongs to a wired network, whose round trip is mostly the time in the queues of busy nodes.
+	minSyncDelay = 2 * time.Millisecond
+	// A node that stores more than a radio can carry has large commits already, and a delay would limit its throughput.
+	maxPacedBytesPerSecond = 4 << 20
 )
 
 // syncPacer chooses the delays of a node's fsyncs.
@@ -25,7 +29,10 @@ type syncPacer struct {
 	env platform.Env
 	// recentPercent counts each recent write as 100.
 	recentPercent decay.Sum
+	recentBytes   decay.Sum
 }
+
+func (p *syncPacer) recordBytes(byteCount int64) { p.recentBytes.Add(byteCount, p.env.Clock.Now()) }
 
 // chooseFollowerDelay returns the delay for a write that owner has sent. Repairs and recoveries have none.
 func (p *syncPacer) chooseFollowerDelay(owner string, write *replogpb.Write) time.Duration {
@@ -50,11 +57,12 @@ func (l *Log) chooseSyncDelay() time.Duration {
 	return l.service.server.pacer.admitDelay(delay)
 }
 
-// admitDelay counts a write, and returns 0 if delay would rarely save an fsync.
+// admitDelay counts a write, and returns 0 if delay would save little.
 func (p *syncPacer) admitDelay(delay time.Duration) time.Duration {
 	const percent = 100
 	p.recentPercent.Add(percent, p.env.Clock.Now())
-	if time.Duration(p.recentPercent.Value()-percent)*delay < minSharedSyncPercent*decay.TimeConstant {
+	if delay < minSyncDelay || p.recentBytes.Value() > maxPacedBytesPerSecond ||
+		time.Duration(p.recentPercent.Value()-percent)*delay < minSharedSyncPercent*decay.TimeConstant {
 		return 0
 	}
 	return delay

@@ -65,3 +65,21 @@ func TestRecoveriesAndRepairsDoNotWaitForAnFsync(t *testing.T) {
 	owner.log.followers[1].urgentBytes = recoveryUrgentBytes
 	require.Zero(t, owner.log.chooseSyncDelay())
 }
+
+func TestNeitherAHighRateNorAShortRoundTripWaitsForAnFsync(t *testing.T) {
+	t.Parallel()
+	c, owner := startLog(t, 3, 0)
+	for _, name := range []string{"n0", "n1"} {
+		pacer := &c.nodes[name].service.server.pacer
+		admitDelay := func(delay time.Duration) time.Duration {
+			pacer.recentPercent.Add(1e6, pacer.env.Clock.Now())
+			return pacer.admitDelay(delay)
+		}
+		c.RunFor(2 * time.Second)
+		owner.commitEntries(10, 4096)
+		require.Equal(t, minSyncDelay, admitDelay(minSyncDelay), name)
+		require.Zero(t, admitDelay(minSyncDelay/2), name)
+		owner.commitEntries(4*maxPacedBytesPerSecond/(64<<10), 64<<10)
+		require.Zero(t, admitDelay(minSyncDelay), name)
+	}
+}
