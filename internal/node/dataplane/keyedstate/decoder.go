@@ -36,9 +36,10 @@ func (d *writeDecoder) decodeEntry(entry replog.Entry) (record steplog.Record, i
 		return true
 	})
 	if !isValid || content == nil { // A fragment, or an error that the fallback describes.
+		d.fallback.MaxPayloadBytes = steplog.LargePayloadBytes
 		return d.fallback.Decode(entry)
 	}
-	d.fallback = steplog.Decoder{}
+	d.fallback.Reset()
 	return steplog.Record{Record: content, Index: entry.Index, LastIndex: entry.Index, Epoch: entry.Epoch, EncodedBytes: len(entry.Data)}, true, nil
 }
 

@@ -31,6 +31,8 @@ type feed struct {
 
 	nextIndex uint64
 	decoder   steplog.Decoder
+	// largeRecordIndex is the last record that was found to have a large payload.
+	largeRecordIndex uint64
 	// unconfirmed holds the decoded messages of a record that a failover may have cut short.
 	unconfirmed []steplog.Message
 	isReading   bool
@@ -38,7 +40,8 @@ type feed struct {
 }
 
 func newFeed(outbox *Outbox, edge *outgoingEdge, after steplog.Position, onRead func()) *feed {
-	return &feed{outbox: outbox, edge: edge, onRead: onRead, after: after, sequence: after.Sequence, nextIndex: after.Index}
+	decoder := steplog.Decoder{MaxPayloadBytes: steplog.LargePayloadBytes}
+	return &feed{outbox: outbox, edge: edge, onRead: onRead, after: after, sequence: after.Sequence, nextIndex: after.Index, decoder: decoder}
 }
 
 func (f *feed) hasMore() bool { return len(f.queue) > 0 || f.sequence < f.edge.end.Sequence }
@@ -48,7 +51,8 @@ func (f *feed) offerMessage(message steplog.Message, credit uint64) {
 	if !f.isVerified || f.isReading || message.Sequence != f.sequence+1 {
 		return
 	}
-	f.nextIndex, f.decoder, f.unconfirmed = message.Index, steplog.Decoder{}, nil
+	f.nextIndex, f.unconfirmed = message.Index, nil
+	f.decoder.Reset()
 	if f.queuedBytes < credit {
 		f.push(message)
 	}
@@ -143,7 +147,7 @@ func (f *feed) addEntries(entries []replog.Entry) error {
 	}
 	f.isVerified = true
 	for _, entry := range entries {
-		if entry.Index > f.outbox.log.CommitIndex() {
+		if entry.Index > f.outbox.log.CommitIndex() || entry.Index < f.nextIndex {
 			break
 		}
 		f.nextIndex = entry.Index + 1
@@ -159,7 +163,12 @@ func (f *feed) addEntries(entries []replog.Entry) error {
 		}
 		// Only the last record of an epoch can be cut short, so a large record is usually delivered while it is read.
 		end := f.edge.end
-		f.addMessages(record, isComplete || f.outbox.isCommitted && record.Epoch == end.Epoch && record.Index <= end.Index)
+		isCommitted := isComplete || f.outbox.isCommitted && record.Epoch == end.Epoch && record.Index <= end.Index
+		if f.addMessages(record, isCommitted); record.HasLargePayload() {
+			if f.largeRecordIndex = record.Index; isCommitted && !isComplete {
+				f.nextIndex = f.decoder.SkipFragments()
+			}
+		}
 	}
 	return nil
 }

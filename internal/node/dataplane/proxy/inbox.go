@@ -36,6 +36,7 @@ type Inbox struct {
 	byUpstream map[ident.TaskID]*input
 	// ready holds every input that has a message, in the order of their turns.
 	ready []*input
+	large *largeAdmission
 }
 
 // input is the receiving end of one edge.
@@ -64,7 +65,7 @@ type Input struct {
 
 // NewInbox returns the Inbox of consumer. It receives nothing before the first Seek.
 func (p *Proxy) NewInbox(consumer ident.TaskID) *Inbox {
-	b := &Inbox{proxy: p, consumer: consumer, onChange: func() {}}
+	b := &Inbox{proxy: p, consumer: consumer, onChange: func() {}, large: newLargeAdmission(p.env)}
 	b.FollowLayout()
 	return b
 }
@@ -95,6 +96,7 @@ func (b *Inbox) FollowLayout() {
 			in.close()
 		}
 	}
+	b.large.admitMessages()
 }
 
 // SetReadable restricts TakeAny to the given upstream tasks, which must be sorted. The others fill their buffers.
@@ -103,6 +105,7 @@ func (b *Inbox) SetReadable(upstreams []ident.TaskID) {
 		_, in.isReadable = slices.BinarySearch(upstreams, in.upstream)
 		b.markReady(in)
 	}
+	b.large.admitMessages()
 }
 
 // Acquire makes the Inbox that of the task's owner in epoch. onChange runs after each delivery.
@@ -129,6 +132,7 @@ func (b *Inbox) Seek(positions steplog.InputPositions) {
 	for _, in := range b.inputs {
 		b.seekInput(in)
 	}
+	b.large.admitMessages()
 }
 
 func (b *Inbox) seekInput(in *input) {
@@ -145,20 +149,23 @@ func (b *Inbox) resubscribe(in *input, position steplog.Position) {
 	in.close()
 	in.refusal = nil
 	in.subscription = b.proxy.Subscribe(SubscriptionConfig{
-		Task:          in.upstream,
-		Edge:          steplog.EdgeTo(b.consumer),
-		After:         position,
-		WindowBytes:   b.windowBytes,
-		ConsumerEpoch: b.epoch,
-		Released:      in.released,
-		Receive:       func(batch Batch) { b.receiveBatch(in, batch) },
+		Task:           in.upstream,
+		Edge:           steplog.EdgeTo(b.consumer),
+		After:          position,
+		WindowBytes:    b.windowBytes,
+		ConsumerEpoch:  b.epoch,
+		Released:       in.released,
+		needsAdmission: true,
+		Receive:        func(batch Batch) { b.receiveBatch(in, batch) },
 	})
 }
 
 // TakeFrom removes the next message of one upstream task.
 func (b *Inbox) TakeFrom(upstream ident.TaskID) (Input, bool) {
+	defer b.large.admitMessages()
 	in := b.byUpstream[upstream]
-	if in == nil || in.hasGap || in.buffer.length() == 0 {
+	if b.large.awaited = nil; in == nil || in.hasGap || in.buffer.length() == 0 {
+		b.large.awaited = in
 		return Input{}, false
 	}
 	message, byteCount := in.buffer.pop(1)
@@ -282,6 +289,7 @@ func (b *Inbox) Err() error {
 
 // Close ends all subscriptions.
 func (b *Inbox) Close() {
+	b.large.alarm.Stop()
 	for _, in := range b.inputs {
 		in.close()
 	}
@@ -298,6 +306,7 @@ func (b *Inbox) receiveBatch(in *input, batch Batch) {
 	}
 	in.buffer.push(batch.Messages)
 	b.markReady(in)
+	b.large.followDelivery(in)
 	b.onChange()
 }
 

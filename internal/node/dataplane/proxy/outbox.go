@@ -68,6 +68,7 @@ func (o *Outbox) Open(state *steplog.State) {
 
 // AddRecord makes the outputs of a record available that was appended after Open and has now committed.
 func (o *Outbox) AddRecord(record steplog.Record) {
+	isLarge := record.HasLargePayload()
 	for id, message := range record.Messages {
 		edge := o.getEdge(id)
 		if !edge.hasUnreleased() {
@@ -75,7 +76,11 @@ func (o *Outbox) AddRecord(record steplog.Record) {
 		}
 		edge.end = message.Position
 		for _, session := range edge.sessions {
-			session.feed.offerMessage(message, session.getCredit())
+			credit := session.getCredit()
+			if isLarge { // The feed reads it from the log, so that a slow subscriber retains no payload.
+				credit = 0
+			}
+			session.feed.offerMessage(message, credit)
 			o.scheduleSession(session)
 		}
 	}

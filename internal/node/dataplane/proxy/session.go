@@ -38,6 +38,10 @@ type session struct {
 	feed           *feed
 	// payloadOffset is how much of the feed's first message has been sent.
 	payloadOffset int
+	// resumeOffset is how much of the session's first message the subscriber already has.
+	resumeOffset uint64
+	// loadedRange holds the bytes of a stored payload from payloadOffset, or is empty.
+	loadedRange []byte
 	// released takes effect only when the feed has verified that the subscriber read this log.
 	released steplog.Position
 
@@ -64,6 +68,7 @@ func newSession(outbox *Outbox, subscriber ident.Member, subscribe *proxypb.Subs
 		id:           subscribe.Progress.Subscription,
 		generation:   subscribe.Progress.Generation,
 		payloadIndex: subscribe.PayloadIndex,
+		resumeOffset: subscribe.PayloadOffset,
 	}
 	s.feed = newFeed(outbox, s.edge, steplog.DecodePosition(subscribe.After), func() { outbox.scheduleSession(s) })
 	s.probeAlarm = platform.NewAlarm(outbox.proxy.env.Clock, s.probeSubscriber)
@@ -170,12 +175,19 @@ func (s *session) hasCreditedMessage() bool { return len(s.feed.queue) > 0 && s.
 
 // hasSendableMessage allows one delivery of payloads at a time on a congested path.
 func (s *session) hasSendableMessage() bool {
-	return s.hasCreditedMessage() && (s.acknowledgedCount >= s.requiredCount || s.canSendReference(s.feed.queue[0]) ||
-		!s.outbox.proxy.env.Network.IsCongested(s.subscriber.Name))
+	if !s.hasCreditedMessage() {
+		return false
+	}
+	message := s.feed.queue[0]
+	s.applyResumeOffset(message)
+	return s.canSendReference(message) || len(s.loadedRange) == 0 && s.canSendRangeReference(message) ||
+		(s.acknowledgedCount >= s.requiredCount || !s.outbox.proxy.env.Network.IsCongested(s.subscriber.Name)) && s.loadRange(message)
 }
 
+// canSendReference reports whether the subscriber should decode the whole record of message from its own replica.
 func (s *session) canSendReference(message steplog.Message) bool {
-	return s.payloadOffset == 0 && len(message.Payload) >= minReferenceBytes &&
+	isLargeRecord := (message.Stored != nil || message.Index == s.feed.largeRecordIndex) && s.hasRanges()
+	return s.payloadOffset == 0 && len(s.loadedRange) == 0 && message.CountPayloadBytes() >= minReferenceBytes && !isLargeRecord &&
 		message.Index > s.payloadIndex && s.outbox.log.HasReplica(s.subscriber.Name, message.Index)
 }
 
@@ -211,15 +223,18 @@ func (s *session) takePart() *proxypb.Part {
 		return part
 	}
 
+	payloadBytes, rangeBytes := message.CountPayloadBytes(), s.fillRange(part, message)
 	if s.payloadOffset == 0 {
 		part.Key = []byte(message.Key)
-		s.sentBytes += uint64(message.Size() - len(message.Payload))
+		s.sentBytes += uint64(message.Size() - payloadBytes)
 	}
-	end := min(len(message.Payload), s.payloadOffset+deliveryBytes)
-	part.Payload, part.PayloadOffset = message.Payload[s.payloadOffset:end], uint64(s.payloadOffset)
-	part.IsContinued = end < len(message.Payload)
-	s.sentBytes += uint64(len(part.Payload))
-	s.payloadOffset = end
+	if rangeBytes < payloadBytes && s.hasRanges() {
+		part.Key, part.PayloadBytes = []byte(message.Key), uint32(payloadBytes)
+	}
+	part.PayloadOffset = uint64(s.payloadOffset)
+	s.sentBytes += uint64(rangeBytes)
+	s.payloadOffset += rangeBytes
+	part.IsContinued = s.payloadOffset < payloadBytes
 	if !part.IsContinued {
 		s.payloadOffset = 0
 		s.feed.pop()

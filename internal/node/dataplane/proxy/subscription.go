@@ -16,6 +16,8 @@ const (
 	minSubscribeTimeout = 150 * time.Millisecond
 	// maxReorderDistance bounds the number of deliveries that wait for an earlier one. Credit bounds their bytes.
 	maxReorderDistance = 1024
+	// largeWindowBytes is the further credit for the rest of a message that exceeds the window, whose memory is reserved.
+	largeWindowBytes = 4 << 20
 )
 
 // Batch is what one delivery adds to a subscription. The first batch may be empty.
@@ -44,7 +46,13 @@ type SubscriptionConfig struct {
 	Released steplog.Position
 	// CheckpointIntervalBytes is how much the consuming task prefers to read between two releases.
 	CheckpointIntervalBytes uint32
-	Receive                 func(Batch)
+	// AcceptsRanges lets a large message arrive as several ranges, each of which counts against WindowBytes. The first
+	// PayloadOffset bytes of the message that follows After may then be omitted.
+	AcceptsRanges bool
+	PayloadOffset int
+	// needsAdmission means that a message exceeds WindowBytes only after admitMessage.
+	needsAdmission bool
+	Receive        func(Batch)
 }
 
 // Subscription receives the messages of one edge in order. Each resubscription starts a new generation, in which
@@ -61,6 +69,9 @@ type Subscription struct {
 	isEndKnown      bool
 	isEndFinal      bool
 	unconsumedBytes int
+	// admittedSequence is the last message that may exceed the window. progressTime is when that was admitted, or last grew.
+	admittedSequence uint64
+	progressTime     time.Duration
 	// payloadIndex is the last record that this node was wrongly assumed to hold.
 	payloadIndex uint64
 	// alarm is pending while the generation has no delivery, or lacks one.
@@ -85,6 +96,9 @@ func (p *Proxy) Subscribe(config SubscriptionConfig) *Subscription {
 		replica:  steplog.LocalReplica{Replicas: p.config.Replicas, Task: config.Task},
 		edge:     config.Edge,
 		position: config.After,
+
+		yieldsRanges:  config.AcceptsRanges,
+		payloadOffset: config.PayloadOffset,
 	}
 	s.alarm = platform.NewAlarm(p.env.Clock, s.handleTimeout)
 	p.subscriptions[config.Task] = append(p.subscriptions[config.Task], s)
@@ -132,7 +146,9 @@ func (s *Subscription) resubscribe() {
 	s.location = s.proxy.Locate(s.config.Task)
 	s.retryCount, s.deliveryCount, s.receivedBytes, s.grantedBytes = 0, 0, 0, 0
 	clear(s.reordered)
-	s.assembler.discardPartial()
+	if !s.proxy.config.Control.State().HasProtocol4() {
+		s.assembler.discardPartial()
+	}
 	s.sendSubscribe()
 }
 
@@ -144,10 +160,11 @@ func (s *Subscription) sendSubscribe() {
 		return
 	}
 	subscribe := &proxypb.Subscribe{
-		Edge:         uint32(s.config.Edge),
-		After:        s.assembler.position.Encode(),
-		PayloadIndex: s.payloadIndex,
-		Progress:     s.buildProgress(),
+		Edge:          uint32(s.config.Edge),
+		After:         s.assembler.position.Encode(),
+		PayloadIndex:  s.payloadIndex,
+		PayloadOffset: uint64(s.assembler.payloadOffset),
+		Progress:      s.buildProgress(),
 	}
 	envelope := &proxypb.Envelope{Body: &proxypb.Envelope_Subscribe{Subscribe: subscribe}}
 	s.proxy.SendToOwner(s.config.Task, s.location, platform.ClassUrgent, envelope)
@@ -178,7 +195,14 @@ func (s *Subscription) handleTimeout() {
 
 // getCreditLimit ignores the parts of an incomplete message, so that a message may be larger than the window.
 func (s *Subscription) getCreditLimit() uint64 {
-	return s.receivedBytes + uint64(max(0, s.config.WindowBytes-s.unconsumedBytes))
+	if s.awaitsAdmission() {
+		return s.grantedBytes
+	}
+	freeBytes := max(0, s.config.WindowBytes-s.unconsumedBytes)
+	if a := &s.assembler; a.payloadBytes > s.config.WindowBytes && !a.yieldsRanges && (freeBytes > 0 || s.config.needsAdmission) {
+		freeBytes += min(a.payloadBytes-a.payloadOffset, largeWindowBytes)
+	}
+	return s.receivedBytes + uint64(freeBytes)
 }
 
 func (s *Subscription) buildProgress() *proxypb.Progress {
@@ -224,6 +248,12 @@ func (s *Subscription) acceptDelivery(delivery *proxypb.Delivery) {
 	if delivery.TrimmedSequence > s.assembler.position.Sequence {
 		batch.TrimmedSequence = delivery.TrimmedSequence
 		s.assembler.position = steplog.Position{Sequence: delivery.TrimmedSequence}
+		s.assembler.discardPartial()
+	}
+	if len(delivery.Parts) > 0 {
+		if s.progressTime = s.proxy.env.Clock.Now(); !s.awaitsAdmission() {
+			s.assembler.reservePayload()
+		}
 	}
 
 	messages, creditBytes, isIntact := s.assembler.addParts(delivery.Parts)

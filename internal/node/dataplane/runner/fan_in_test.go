@@ -12,7 +12,6 @@ import (
 	"furrow.example/furrow/internal/node/dataplane/proxy"
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
 	"furrow.example/furrow/internal/platform/sim"
-	"furrow.example/furrow/internal/testing/knownbug"
 	"furrow.example/furrow/internal/testing/simulator"
 	"furrow.example/furrow/task"
 )
@@ -50,5 +49,5 @@ func TestStoppedReaderOfManyPartitionsBuffersFewLargeMessages(t *testing.T) {
 	f.World.RunFor(10 * time.Second)
 	require.NotEmpty(t, deliveredSenders)
 	t.Log("delivered messages:", len(deliveredSenders))
-	knownbug.ExpectFailure(t, "HANG-90", len(deliveredSenders)*payloadBytes <= proxy.InboxBytes+task.MaxMessageBytes)
+	require.LessOrEqual(t, len(deliveredSenders)*payloadBytes, proxy.InboxBytes+16<<20)
 }

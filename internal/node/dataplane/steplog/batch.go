@@ -52,7 +52,7 @@ func (r Record) splitBatch() []Record {
 	for index, batched := range r.BatchedSteps {
 		batched.Step.Outputs, outputs = outputs[:batched.OutputCount], outputs[batched.OutputCount:]
 		// The steps share an index, so only a nanosecond between them keeps the order of their timers.
-		parts[index] = Record{Record: &steplogpb.Record{Step: batched.Step, ElapsedNanoseconds: 1}, Index: r.Index, LastIndex: r.LastIndex, Epoch: r.Epoch}
+		parts[index] = Record{Record: &steplogpb.Record{Step: batched.Step, ElapsedNanoseconds: 1}, Index: r.Index, LastIndex: r.LastIndex, Epoch: r.Epoch, stored: r.stored}
 	}
 	parts[0].ElapsedNanoseconds = max(0, r.ElapsedNanoseconds-int64(len(parts)-1))
 	return parts

@@ -17,6 +17,9 @@ import (
 // fragmentBytes is the size above which any record is fragmented. It leaves room for the fields of Entry and Fragment.
 const fragmentBytes = replog.MaxEntryBytes - 64
 
+// maxFieldBytes bounds a valid field of a record.
+const maxFieldBytes = task.MaxSnapshotBytes + fragmentBytes
+
 // One occurrence of Record.step holds up to maxRunOutputCount outputs of up to maxSmallOutputBytes.
 const (
 	maxRunOutputCount   = 256
@@ -32,6 +35,8 @@ const (
 	recordedValueField     protowire.Number = 1
 	outputPayloadField     protowire.Number = 2
 	checkpointDataField    protowire.Number = 4
+	entryFragmentField     protowire.Number = 3
+	fragmentDataField      protowire.Number = 3
 )
 
 // fragmenter yields the fragments of one record. Its buffers refer to the record's payloads without a copy.
@@ -118,13 +123,12 @@ func (f *fragmenter) takeFragment() *steplogpb.Fragment {
 	return &steplogpb.Fragment{Ordinal: f.nextOrdinal - 1, IsLast: f.remainingBytes == 0, Data: data}
 }
 
-// mergeCompleteFields decodes the complete fields at the start of data into record, and returns the remaining bytes
-// with capacity for their whole field.
+// mergeCompleteFields decodes the complete fields at the start of data into record, and returns the remaining bytes.
 func mergeCompleteFields(record *steplogpb.Record, data []byte) (remainder []byte, err error) {
 	for {
 		_, _, size := protowire.ConsumeField(data)
 		if size < 0 {
-			return reserveField(data), nil
+			return data, nil
 		}
 		if snapshot := unwrapField(unwrapField(data[:size], recordCheckpointField), checkpointDataField); snapshot != nil && record.Checkpoint == nil {
 			record.Checkpoint = &steplogpb.Checkpoint{Data: snapshot} // UnmarshalVT would copy up to 1 GiB.
@@ -144,10 +148,11 @@ func unwrapField(data []byte, number protowire.Number) []byte {
 	return nil
 }
 
+// reserveField returns prefix with capacity for its whole field.
 func reserveField(prefix []byte) []byte {
 	_, _, tagSize := protowire.ConsumeTag(prefix)
 	size, _ := protowire.ConsumeVarint(prefix[max(0, tagSize):])
-	if size <= uint64(cap(prefix)) || size > task.MaxSnapshotBytes+fragmentBytes {
+	if size <= uint64(cap(prefix)) || size > maxFieldBytes {
 		return prefix
 	}
 	// The fragment that completes the field also holds the start of the next one.

@@ -66,6 +66,7 @@ func newHistory(checkpointIndex uint64) *History {
 		State:           decodeState(nil),
 		LastIndex:       max(checkpointIndex, 1) - 1,
 		replayStart:     InputPositions{},
+		decoder:         Decoder{MaxPayloadBytes: maxDeadLetterCopyBytes},
 	}
 }
 
@@ -79,7 +80,7 @@ func (h *History) FindReplayStart() InputPositions {
 // HasTaskState reports whether stateful code has left a snapshot to restore or steps to replay.
 func (h *History) HasTaskState() bool { return h.HasSnapshot || len(h.Steps) > 0 }
 
-// addEntry extends the history by the entry after LastIndex.
+// addEntry extends the history by the entry after LastIndex. It lowers LastIndex if a record must be read again.
 func (h *History) addEntry(entry replog.Entry) error {
 	if entry.Index != h.LastIndex+1 {
 		return newFormatError(h.LastIndex+1, "it was trimmed, and recovery needs it")
@@ -95,6 +96,10 @@ func (h *History) addEntry(entry replog.Entry) error {
 	}
 	if err := record.checkBatch(); err != nil {
 		return err
+	}
+	if h.decoder.MaxPayloadBytes = maxDeadLetterCopyBytes; record.hasSkippedInput() {
+		h.LastIndex, h.decoder.MaxPayloadBytes = record.Index-1, 0
+		return nil
 	}
 
 	switch {

@@ -108,7 +108,7 @@ func (l *loader) addEntries(entries []replog.Entry) error {
 		if l.history.LastIndex == l.lastIndex {
 			break
 		}
-		if err := l.history.addEntry(entry); err != nil {
+		if err := l.history.addEntry(entry); err != nil || l.history.LastIndex != entry.Index {
 			return err
 		}
 	}

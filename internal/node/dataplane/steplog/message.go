@@ -111,9 +111,21 @@ type Message struct {
 	Position
 	Key     string
 	Payload []byte
+	// Stored is not nil if Payload was left in the log.
+	Stored *StoredPayload
+	// PayloadBytes, if not 0, is the size of a payload of which Payload is only the range at PayloadOffset.
+	PayloadBytes, PayloadOffset uint32
 	// IsControl means that Payload is a steplogpb.Control.
 	IsControl bool
 }
 
 // Size returns the bytes that the message counts for in queues and credits.
-func (m Message) Size() int { return len(m.Key) + len(m.Payload) + MessageOverheadBytes }
+func (m Message) Size() int { return len(m.Key) + m.CountPayloadBytes() + MessageOverheadBytes }
+
+// CountPayloadBytes returns the size of Payload, or of the stored one.
+func (m Message) CountPayloadBytes() int {
+	if m.Stored != nil {
+		return m.Stored.Size
+	}
+	return len(m.Payload)
+}

@@ -1,6 +1,8 @@
 package steplog
 
 import (
+	"io"
+
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/node/dataplane/replog"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
@@ -15,15 +17,17 @@ type Record struct {
 	Epoch uint64
 	// EncodedBytes is the size of the record's encoding.
 	EncodedBytes int
+	// stored holds the payloads that the Decoder has skipped.
+	stored map[*steplogpb.Output]*StoredPayload
 }
 
 // Messages yields each output of the record once for every edge that carries it.
 func (r Record) Messages(yield func(Edge, Message) bool) {
 	for _, output := range r.GetStep().GetOutputs() {
-		key := string(output.Key)
+		key, stored := string(output.Key), r.stored[output]
 		for _, route := range output.Routes {
 			position := Position{Sequence: route.Sequence, Index: r.Index, Epoch: r.Epoch}
-			if !yield(Edge(route.Edge), Message{Position: position, Key: key, Payload: output.Payload, IsControl: output.IsControl}) {
+			if !yield(Edge(route.Edge), Message{Position: position, Key: key, Payload: output.Payload, Stored: stored, IsControl: output.IsControl}) {
 				return
 			}
 		}
@@ -33,10 +37,17 @@ func (r Record) Messages(yield func(Edge, Message) bool) {
 // Decoder turns consecutive entries into records. It skips the fragments of a record whose start was trimmed, or
 // whose end was lost in a failover. The zero Decoder is ready for use.
 type Decoder struct {
+	// MaxPayloadBytes, if not 0, is the size above which the payload of an output may be skipped. Its Message is then Stored.
+	MaxPayloadBytes int
 	// partial holds the decoded fields of a fragmented record, and remainder the start of its next field.
 	partial   Record
 	remainder []byte
+	// fragmentBytes is the size of the record's first fragment. skippedBytes is the rest of the payload that is being skipped.
+	fragmentBytes, skippedBytes int
 }
+
+// Reset discards an incomplete record.
+func (d *Decoder) Reset() { *d = Decoder{MaxPayloadBytes: d.MaxPayloadBytes} }
 
 // Decode adds the next entry, and returns the record that it completes, if any.
 func (d *Decoder) Decode(entry replog.Entry) (record Record, isComplete bool, err error) {
@@ -47,30 +58,46 @@ func (d *Decoder) Decode(entry replog.Entry) (record Record, isComplete bool, er
 	fragment := decoded.GetFragment()
 	switch {
 	case fragment == nil:
-		*d = Decoder{}
-		return Record{decoded.GetRecord(), entry.Index, entry.Index, entry.Epoch, len(entry.Data)}, true, nil
+		d.Reset()
+		return Record{Record: decoded.GetRecord(), Index: entry.Index, LastIndex: entry.Index, Epoch: entry.Epoch, EncodedBytes: len(entry.Data)}, true, nil
 	case fragment.Ordinal == 0:
-		*d = Decoder{partial: Record{Record: &steplogpb.Record{}, Index: entry.Index, Epoch: entry.Epoch}}
+		d.Reset()
+		d.partial, d.fragmentBytes = Record{Record: &steplogpb.Record{}, Index: entry.Index, Epoch: entry.Epoch}, max(1, len(fragment.Data))
 	case d.partial.Record == nil || entry.Index != d.partial.LastIndex+1 || entry.Epoch != d.partial.Epoch:
-		*d = Decoder{}
+		d.Reset()
 		return Record{}, false, nil
 	}
 	d.partial.LastIndex = entry.Index
-	d.partial.EncodedBytes += len(fragment.Data)
-	d.remainder, err = mergeCompleteFields(d.partial.Record, append(d.remainder, fragment.Data...))
-	if err == nil && !fragment.IsLast {
+	if err = d.addFragmentData(fragment.Data); err == nil && !fragment.IsLast {
 		return Record{}, false, nil
 	}
-
 	record = d.partial
-	if err == nil {
+	if err == nil && d.skippedBytes > 0 {
+		err = io.ErrUnexpectedEOF
+	} else if err == nil {
 		err = record.UnmarshalVT(d.remainder)
 	}
-	*d = Decoder{}
+	d.Reset()
 	if err != nil {
 		return Record{}, false, newFormatError(record.Index, err.Error())
 	}
 	return record, true, nil
+}
+
+func (d *Decoder) addFragmentData(data []byte) (err error) {
+	d.partial.EncodedBytes += len(data)
+	skippedBytes := min(d.skippedBytes, len(data))
+	d.skippedBytes, data = d.skippedBytes-skippedBytes, data[skippedBytes:]
+	if len(d.remainder) > 0 { // Otherwise it becomes a part of data, which has no capacity for an append.
+		data = append(d.remainder, data...)
+	}
+	if d.remainder, err = mergeCompleteFields(d.partial.Record, data); err != nil || d.startSkip() {
+		return err
+	}
+	if len(d.remainder) >= maxOutputHeaderBytes {
+		d.remainder = reserveField(d.remainder)
+	}
+	return nil
 }
 
 // TakeOutputs removes the outputs that have been decoded from an incomplete record, and returns them as a record with
@@ -85,8 +112,12 @@ func (d *Decoder) TakeOutputs() Record {
 }
 
 func decodeEntry(entry replog.Entry) (*steplogpb.Entry, error) {
-	decoded := &steplogpb.Entry{}
-	if err := decoded.UnmarshalVT(entry.Data); err != nil {
+	decoded, encoded := &steplogpb.Entry{}, entry.Data
+	if fragment := parseFragment(encoded); fragment != nil { // UnmarshalVT would copy its data.
+		decoded.Content = &steplogpb.Entry_Fragment{Fragment: fragment}
+		encoded, _, _ = cutField(encoded, entryFragmentField)
+	}
+	if err := decoded.UnmarshalVT(encoded); err != nil {
 		return nil, newFormatError(entry.Index, err.Error())
 	}
 	if decoded.Content == nil {

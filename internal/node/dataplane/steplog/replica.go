@@ -3,11 +3,10 @@ package steplog
 import (
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/replog"
-	"furrow.example/furrow/task"
 )
 
-// maxReadFragments bounds the time of ReadRecord. It suffices for a step that has one message of the largest size.
-const maxReadFragments = task.MaxMessageBytes/fragmentBytes + 2
+// maxReadFragments bounds the time of ReadRecord. It suffices for a step that has one message of 16 MiB.
+const maxReadFragments = (16<<20)/fragmentBytes + 2
 
 // Replicas is the part of replog.Service that reads this node's copies of logs.
 type Replicas interface {

@@ -183,7 +183,7 @@ func (s *State) applyStep(record Record) {
 			s.recordGenerationStart(Edge(route.Edge), position)
 			s.outputs[Edge(route.Edge)] = position
 			if Edge(route.Edge) == DeadLetterEdge && route.Sequence == s.FindReleased(DeadLetterEdge).Sequence+1 {
-				s.deadLetters.add(Message{Position: position, Key: string(output.Key), Payload: output.Payload})
+				s.deadLetters.add(Message{Position: position, Key: string(output.Key), Payload: output.Payload, Stored: record.stored[output]})
 			}
 		}
 	}

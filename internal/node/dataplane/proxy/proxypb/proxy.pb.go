@@ -333,8 +333,10 @@ type Subscribe struct {
 	Edge  uint32                 `protobuf:"varint,1,opt,name=edge,proto3" json:"edge,omitempty"`
 	After *steplogpb.Position    `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
 	// Messages in records up to this index must not be sent by reference.
-	PayloadIndex  uint64    `protobuf:"varint,3,opt,name=payload_index,json=payloadIndex,proto3" json:"payload_index,omitempty"`
-	Progress      *Progress `protobuf:"bytes,4,opt,name=progress,proto3" json:"progress,omitempty"`
+	PayloadIndex uint64    `protobuf:"varint,3,opt,name=payload_index,json=payloadIndex,proto3" json:"payload_index,omitempty"`
+	Progress     *Progress `protobuf:"bytes,4,opt,name=progress,proto3" json:"progress,omitempty"`
+	// From protocol version 4: the subscriber has this many bytes of the next message. The owner may send them again.
+	PayloadOffset uint64 `protobuf:"varint,5,opt,name=payload_offset,json=payloadOffset,proto3" json:"payload_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -395,6 +397,13 @@ func (x *Subscribe) GetProgress() *Progress {
 		return x.Progress
 	}
 	return nil
+}
+
+func (x *Subscribe) GetPayloadOffset() uint64 {
+	if x != nil {
+		return x.PayloadOffset
+	}
+	return 0
 }
 
 // Progress carries a subscriber's acknowledgement, credit and release. All are cumulative.
@@ -675,6 +684,10 @@ type Part struct {
 	PayloadOffset uint64 `protobuf:"varint,7,opt,name=payload_offset,json=payloadOffset,proto3" json:"payload_offset,omitempty"`
 	IsContinued   bool   `protobuf:"varint,8,opt,name=is_continued,json=isContinued,proto3" json:"is_continued,omitempty"`
 	IsControl     bool   `protobuf:"varint,9,opt,name=is_control,json=isControl,proto3" json:"is_control,omitempty"`
+	// From protocol version 4: the size of the whole payload, if the part is a range of it. Each such part has the key.
+	PayloadBytes uint32 `protobuf:"varint,10,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
+	// From protocol version 4: replaces payload, which the subscriber reads from its own replica.
+	Range         *FragmentRange `protobuf:"bytes,11,opt,name=range,proto3" json:"range,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -772,6 +785,81 @@ func (x *Part) GetIsControl() bool {
 	return false
 }
 
+func (x *Part) GetPayloadBytes() uint32 {
+	if x != nil {
+		return x.PayloadBytes
+	}
+	return 0
+}
+
+func (x *Part) GetRange() *FragmentRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+// FragmentRange is a part of the data of the fragment at a log index.
+type FragmentRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Offset        uint32                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Size          uint32                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FragmentRange) Reset() {
+	*x = FragmentRange{}
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FragmentRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FragmentRange) ProtoMessage() {}
+
+func (x *FragmentRange) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FragmentRange.ProtoReflect.Descriptor instead.
+func (*FragmentRange) Descriptor() ([]byte, []int) {
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FragmentRange) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *FragmentRange) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *FragmentRange) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
 // Retention tells a consuming task that its unreleased messages prevent a trim.
 type Retention struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -783,7 +871,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[6]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +883,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[6]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +896,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{6}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Retention) GetRetainedBytes() int64 {
@@ -837,7 +925,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[7]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +937,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[7]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +950,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{7}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Location) GetNode() string {
@@ -894,7 +982,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[8]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +994,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[8]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +1007,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{8}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Lookup) GetNode() string {
@@ -972,7 +1060,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[9]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1072,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[9]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1085,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{9}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Request) GetId() uint64 {
@@ -1186,7 +1274,7 @@ type DeleteProducers struct {
 
 func (x *DeleteProducers) Reset() {
 	*x = DeleteProducers{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[10]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1286,7 @@ func (x *DeleteProducers) String() string {
 func (*DeleteProducers) ProtoMessage() {}
 
 func (x *DeleteProducers) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[10]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1299,7 @@ func (x *DeleteProducers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteProducers.ProtoReflect.Descriptor instead.
 func (*DeleteProducers) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{10}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DeleteProducers) GetNames() []string {
@@ -1234,7 +1322,7 @@ type StateRequest struct {
 
 func (x *StateRequest) Reset() {
 	*x = StateRequest{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[11]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1334,7 @@ func (x *StateRequest) String() string {
 func (*StateRequest) ProtoMessage() {}
 
 func (x *StateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[11]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1347,7 @@ func (x *StateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateRequest.ProtoReflect.Descriptor instead.
 func (*StateRequest) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{11}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StateRequest) GetTransferId() uint64 {
@@ -1310,7 +1398,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[12]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1410,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[12]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1423,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{12}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Publish) GetProducer() string {
@@ -1431,7 +1519,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[13]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1531,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[13]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1544,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{13}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Message) GetKey() []byte {
@@ -1509,7 +1597,7 @@ type OpenCursor struct {
 
 func (x *OpenCursor) Reset() {
 	*x = OpenCursor{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[14]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1609,7 @@ func (x *OpenCursor) String() string {
 func (*OpenCursor) ProtoMessage() {}
 
 func (x *OpenCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[14]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1622,7 @@ func (x *OpenCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenCursor.ProtoReflect.Descriptor instead.
 func (*OpenCursor) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{14}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OpenCursor) GetEdge() uint32 {
@@ -1600,7 +1688,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[15]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1700,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[15]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1713,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{15}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -1735,12 +1823,13 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\arequest\x18\b \x01(\v2\x18.furrow.proxy.v1.RequestH\x00R\arequest\x12.\n" +
 	"\x05reply\x18\t \x01(\v2\x16.furrow.proxy.v1.ReplyH\x00R\x05reply\x121\n" +
 	"\x06lookup\x18\x0f \x01(\v2\x17.furrow.proxy.v1.LookupH\x00R\x06lookupB\x06\n" +
-	"\x04body\"\xae\x01\n" +
+	"\x04body\"\xd5\x01\n" +
 	"\tSubscribe\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\rR\x04edge\x121\n" +
 	"\x05after\x18\x02 \x01(\v2\x1b.furrow.steplog.v1.PositionR\x05after\x12#\n" +
 	"\rpayload_index\x18\x03 \x01(\x04R\fpayloadIndex\x125\n" +
-	"\bprogress\x18\x04 \x01(\v2\x19.furrow.proxy.v1.ProgressR\bprogress\"\xb4\x02\n" +
+	"\bprogress\x18\x04 \x01(\v2\x19.furrow.proxy.v1.ProgressR\bprogress\x12%\n" +
+	"\x0epayload_offset\x18\x05 \x01(\x04R\rpayloadOffset\"\xb4\x02\n" +
 	"\bProgress\x12\"\n" +
 	"\fsubscription\x18\x01 \x01(\x06R\fsubscription\x12\x1e\n" +
 	"\n" +
@@ -1767,7 +1856,7 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\x05error\x18\t \x01(\v2\x16.furrow.ident.v1.ErrorR\x05error\x12\x19\n" +
 	"\bis_final\x18\n" +
 	" \x01(\bR\aisFinalB\x0f\n" +
-	"\r_end_sequence\"\x86\x02\n" +
+	"\r_end_sequence\"\xe1\x02\n" +
 	"\x04Part\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
@@ -1778,7 +1867,14 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\x0epayload_offset\x18\a \x01(\x04R\rpayloadOffset\x12!\n" +
 	"\fis_continued\x18\b \x01(\bR\visContinued\x12\x1d\n" +
 	"\n" +
-	"is_control\x18\t \x01(\bR\tisControl\"i\n" +
+	"is_control\x18\t \x01(\bR\tisControl\x12#\n" +
+	"\rpayload_bytes\x18\n" +
+	" \x01(\rR\fpayloadBytes\x124\n" +
+	"\x05range\x18\v \x01(\v2\x1e.furrow.proxy.v1.FragmentRangeR\x05range\"Q\n" +
+	"\rFragmentRange\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\rR\x04size\"i\n" +
 	"\tRetention\x12%\n" +
 	"\x0eretained_bytes\x18\x01 \x01(\x03R\rretainedBytes\x125\n" +
 	"\bpressure\x18\x02 \x01(\x0e2\x19.furrow.proxy.v1.PressureR\bpressure\"6\n" +
@@ -1885,7 +1981,7 @@ func file_furrow_proxy_v1_proxy_proto_rawDescGZIP() []byte {
 }
 
 var file_furrow_proxy_v1_proxy_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_furrow_proxy_v1_proxy_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_furrow_proxy_v1_proxy_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_furrow_proxy_v1_proxy_proto_goTypes = []any{
 	(Pressure)(0),              // 0: furrow.proxy.v1.Pressure
 	(Outcome)(0),               // 1: furrow.proxy.v1.Outcome
@@ -1895,60 +1991,62 @@ var file_furrow_proxy_v1_proxy_proto_goTypes = []any{
 	(*Unsubscribe)(nil),        // 5: furrow.proxy.v1.Unsubscribe
 	(*Delivery)(nil),           // 6: furrow.proxy.v1.Delivery
 	(*Part)(nil),               // 7: furrow.proxy.v1.Part
-	(*Retention)(nil),          // 8: furrow.proxy.v1.Retention
-	(*Location)(nil),           // 9: furrow.proxy.v1.Location
-	(*Lookup)(nil),             // 10: furrow.proxy.v1.Lookup
-	(*Request)(nil),            // 11: furrow.proxy.v1.Request
-	(*DeleteProducers)(nil),    // 12: furrow.proxy.v1.DeleteProducers
-	(*StateRequest)(nil),       // 13: furrow.proxy.v1.StateRequest
-	(*Publish)(nil),            // 14: furrow.proxy.v1.Publish
-	(*Message)(nil),            // 15: furrow.proxy.v1.Message
-	(*OpenCursor)(nil),         // 16: furrow.proxy.v1.OpenCursor
-	(*Reply)(nil),              // 17: furrow.proxy.v1.Reply
-	(*steplogpb.Position)(nil), // 18: furrow.steplog.v1.Position
-	(*identpb.Error)(nil),      // 19: furrow.ident.v1.Error
-	(*steplogpb.Cursor)(nil),   // 20: furrow.steplog.v1.Cursor
-	(*v1.StatePage)(nil),       // 21: furrow.v1.StatePage
-	(*steplogpb.Producer)(nil), // 22: furrow.steplog.v1.Producer
-	(v1.ConsumerScope)(0),      // 23: furrow.v1.ConsumerScope
+	(*FragmentRange)(nil),      // 8: furrow.proxy.v1.FragmentRange
+	(*Retention)(nil),          // 9: furrow.proxy.v1.Retention
+	(*Location)(nil),           // 10: furrow.proxy.v1.Location
+	(*Lookup)(nil),             // 11: furrow.proxy.v1.Lookup
+	(*Request)(nil),            // 12: furrow.proxy.v1.Request
+	(*DeleteProducers)(nil),    // 13: furrow.proxy.v1.DeleteProducers
+	(*StateRequest)(nil),       // 14: furrow.proxy.v1.StateRequest
+	(*Publish)(nil),            // 15: furrow.proxy.v1.Publish
+	(*Message)(nil),            // 16: furrow.proxy.v1.Message
+	(*OpenCursor)(nil),         // 17: furrow.proxy.v1.OpenCursor
+	(*Reply)(nil),              // 18: furrow.proxy.v1.Reply
+	(*steplogpb.Position)(nil), // 19: furrow.steplog.v1.Position
+	(*identpb.Error)(nil),      // 20: furrow.ident.v1.Error
+	(*steplogpb.Cursor)(nil),   // 21: furrow.steplog.v1.Cursor
+	(*v1.StatePage)(nil),       // 22: furrow.v1.StatePage
+	(*steplogpb.Producer)(nil), // 23: furrow.steplog.v1.Producer
+	(v1.ConsumerScope)(0),      // 24: furrow.v1.ConsumerScope
 }
 var file_furrow_proxy_v1_proxy_proto_depIdxs = []int32{
 	3,  // 0: furrow.proxy.v1.Envelope.subscribe:type_name -> furrow.proxy.v1.Subscribe
 	4,  // 1: furrow.proxy.v1.Envelope.progress:type_name -> furrow.proxy.v1.Progress
 	5,  // 2: furrow.proxy.v1.Envelope.unsubscribe:type_name -> furrow.proxy.v1.Unsubscribe
 	6,  // 3: furrow.proxy.v1.Envelope.delivery:type_name -> furrow.proxy.v1.Delivery
-	9,  // 4: furrow.proxy.v1.Envelope.location:type_name -> furrow.proxy.v1.Location
-	11, // 5: furrow.proxy.v1.Envelope.request:type_name -> furrow.proxy.v1.Request
-	17, // 6: furrow.proxy.v1.Envelope.reply:type_name -> furrow.proxy.v1.Reply
-	10, // 7: furrow.proxy.v1.Envelope.lookup:type_name -> furrow.proxy.v1.Lookup
-	18, // 8: furrow.proxy.v1.Subscribe.after:type_name -> furrow.steplog.v1.Position
+	10, // 4: furrow.proxy.v1.Envelope.location:type_name -> furrow.proxy.v1.Location
+	12, // 5: furrow.proxy.v1.Envelope.request:type_name -> furrow.proxy.v1.Request
+	18, // 6: furrow.proxy.v1.Envelope.reply:type_name -> furrow.proxy.v1.Reply
+	11, // 7: furrow.proxy.v1.Envelope.lookup:type_name -> furrow.proxy.v1.Lookup
+	19, // 8: furrow.proxy.v1.Subscribe.after:type_name -> furrow.steplog.v1.Position
 	4,  // 9: furrow.proxy.v1.Subscribe.progress:type_name -> furrow.proxy.v1.Progress
-	18, // 10: furrow.proxy.v1.Progress.released:type_name -> furrow.steplog.v1.Position
+	19, // 10: furrow.proxy.v1.Progress.released:type_name -> furrow.steplog.v1.Position
 	7,  // 11: furrow.proxy.v1.Delivery.parts:type_name -> furrow.proxy.v1.Part
-	8,  // 12: furrow.proxy.v1.Delivery.retention:type_name -> furrow.proxy.v1.Retention
-	19, // 13: furrow.proxy.v1.Delivery.error:type_name -> furrow.ident.v1.Error
-	0,  // 14: furrow.proxy.v1.Retention.pressure:type_name -> furrow.proxy.v1.Pressure
-	14, // 15: furrow.proxy.v1.Request.publish:type_name -> furrow.proxy.v1.Publish
-	16, // 16: furrow.proxy.v1.Request.open_cursor:type_name -> furrow.proxy.v1.OpenCursor
-	20, // 17: furrow.proxy.v1.Request.set_cursor:type_name -> furrow.steplog.v1.Cursor
-	12, // 18: furrow.proxy.v1.Request.delete_producers:type_name -> furrow.proxy.v1.DeleteProducers
-	13, // 19: furrow.proxy.v1.Request.read_state:type_name -> furrow.proxy.v1.StateRequest
-	13, // 20: furrow.proxy.v1.Request.write_state:type_name -> furrow.proxy.v1.StateRequest
-	21, // 21: furrow.proxy.v1.StateRequest.page:type_name -> furrow.v1.StatePage
-	15, // 22: furrow.proxy.v1.Publish.messages:type_name -> furrow.proxy.v1.Message
-	22, // 23: furrow.proxy.v1.Publish.request_start:type_name -> furrow.steplog.v1.Producer
-	23, // 24: furrow.proxy.v1.OpenCursor.scope:type_name -> furrow.v1.ConsumerScope
-	1,  // 25: furrow.proxy.v1.Reply.outcome:type_name -> furrow.proxy.v1.Outcome
-	19, // 26: furrow.proxy.v1.Reply.error:type_name -> furrow.ident.v1.Error
-	22, // 27: furrow.proxy.v1.Reply.producer:type_name -> furrow.steplog.v1.Producer
-	18, // 28: furrow.proxy.v1.Reply.position:type_name -> furrow.steplog.v1.Position
-	22, // 29: furrow.proxy.v1.Reply.producers:type_name -> furrow.steplog.v1.Producer
-	21, // 30: furrow.proxy.v1.Reply.state_page:type_name -> furrow.v1.StatePage
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	9,  // 12: furrow.proxy.v1.Delivery.retention:type_name -> furrow.proxy.v1.Retention
+	20, // 13: furrow.proxy.v1.Delivery.error:type_name -> furrow.ident.v1.Error
+	8,  // 14: furrow.proxy.v1.Part.range:type_name -> furrow.proxy.v1.FragmentRange
+	0,  // 15: furrow.proxy.v1.Retention.pressure:type_name -> furrow.proxy.v1.Pressure
+	15, // 16: furrow.proxy.v1.Request.publish:type_name -> furrow.proxy.v1.Publish
+	17, // 17: furrow.proxy.v1.Request.open_cursor:type_name -> furrow.proxy.v1.OpenCursor
+	21, // 18: furrow.proxy.v1.Request.set_cursor:type_name -> furrow.steplog.v1.Cursor
+	13, // 19: furrow.proxy.v1.Request.delete_producers:type_name -> furrow.proxy.v1.DeleteProducers
+	14, // 20: furrow.proxy.v1.Request.read_state:type_name -> furrow.proxy.v1.StateRequest
+	14, // 21: furrow.proxy.v1.Request.write_state:type_name -> furrow.proxy.v1.StateRequest
+	22, // 22: furrow.proxy.v1.StateRequest.page:type_name -> furrow.v1.StatePage
+	16, // 23: furrow.proxy.v1.Publish.messages:type_name -> furrow.proxy.v1.Message
+	23, // 24: furrow.proxy.v1.Publish.request_start:type_name -> furrow.steplog.v1.Producer
+	24, // 25: furrow.proxy.v1.OpenCursor.scope:type_name -> furrow.v1.ConsumerScope
+	1,  // 26: furrow.proxy.v1.Reply.outcome:type_name -> furrow.proxy.v1.Outcome
+	20, // 27: furrow.proxy.v1.Reply.error:type_name -> furrow.ident.v1.Error
+	23, // 28: furrow.proxy.v1.Reply.producer:type_name -> furrow.steplog.v1.Producer
+	19, // 29: furrow.proxy.v1.Reply.position:type_name -> furrow.steplog.v1.Position
+	23, // 30: furrow.proxy.v1.Reply.producers:type_name -> furrow.steplog.v1.Producer
+	22, // 31: furrow.proxy.v1.Reply.state_page:type_name -> furrow.v1.StatePage
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_furrow_proxy_v1_proxy_proto_init() }
@@ -1967,7 +2065,7 @@ func file_furrow_proxy_v1_proxy_proto_init() {
 		(*Envelope_Lookup)(nil),
 	}
 	file_furrow_proxy_v1_proxy_proto_msgTypes[4].OneofWrappers = []any{}
-	file_furrow_proxy_v1_proxy_proto_msgTypes[9].OneofWrappers = []any{
+	file_furrow_proxy_v1_proxy_proto_msgTypes[10].OneofWrappers = []any{
 		(*Request_Publish)(nil),
 		(*Request_GetProducer)(nil),
 		(*Request_ForgetProducer)(nil),
@@ -1978,15 +2076,15 @@ func file_furrow_proxy_v1_proxy_proto_init() {
 		(*Request_ReadState)(nil),
 		(*Request_WriteState)(nil),
 	}
-	file_furrow_proxy_v1_proxy_proto_msgTypes[12].OneofWrappers = []any{}
-	file_furrow_proxy_v1_proxy_proto_msgTypes[14].OneofWrappers = []any{}
+	file_furrow_proxy_v1_proxy_proto_msgTypes[13].OneofWrappers = []any{}
+	file_furrow_proxy_v1_proxy_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_proxy_v1_proxy_proto_rawDesc), len(file_furrow_proxy_v1_proxy_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
