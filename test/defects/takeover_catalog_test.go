@@ -81,6 +81,13 @@ var takeoverCatalog = []defect{
 		check:    check{detectorDirectory, "TestNoLocalVerdictWhileOneObserverHearsSuspect", "Should be false"},
 	},
 	{
+		name:     "P3 reach a local verdict behind a queue",
+		file:     detectorDirectory + "/local_decider.go",
+		original: "current.informedAt+limits.probeInterval",
+		mutated:  "now",
+		check:    check{detectorDirectory, "TestQueueOnTheDownlinkOfAStandbyCausesNoVerdict", "Should be empty"},
+	},
+	{
 		name:     "P3 reach a local verdict without an accuser in the suspect's cell",
 		file:     detectorDirectory + "/investigation.go",
 		original: "(!state.HasGeography() || ",

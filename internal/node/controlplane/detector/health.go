@@ -130,7 +130,7 @@ func (t *healthTable) storeNotice(notice heldNotice) {
 	if notice.health == Alive {
 		lifetime, notice.silence = t.timing.getResponseTime(), 0
 	} else if notice.health == Suspected && notice.isImminent {
-		lifetime = t.timing.getTimeout() // Its retraction may be lost.
+		lifetime = min(lifetime, 3*t.timing.getTimeout()) // Its retraction may be lost.
 	}
 	if previous, found := t.notices[name]; found {
 		previous.expiry.Stop()

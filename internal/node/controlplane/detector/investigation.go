@@ -28,8 +28,8 @@ type accusation struct {
 	accuser string
 	// expiresAt outlasts the loss of the accuser's next report.
 	expiresAt time.Duration
-	// heardAt is when the accuser last heard the suspect, on the decider's clock.
-	heardAt time.Duration
+	// heardAt is when the accuser last heard the suspect, on the decider's clock. earliestHeardAt is the least estimate of that.
+	heardAt, earliestHeardAt time.Duration
 	// timeout is that of the accuser, or zero.
 	timeout time.Duration
 }
@@ -67,6 +67,8 @@ type investigation struct {
 	accusedSince, accusedAt time.Duration
 	// accusedUntil is when the last of those reports expires.
 	accusedUntil time.Duration
+	// informedAt is when the last one would have arrived without a queue. An earlier sign of life would have preceded it.
+	informedAt time.Duration
 }
 
 // thresholds are the durations against which evidence is compared.
@@ -83,7 +85,7 @@ type thresholds struct {
 }
 
 func newInvestigation(node *controlstate.Node, rank int, now time.Duration) investigation {
-	return investigation{node: node, rank: rank, heartbeatInterval: baseHeartbeatInterval, openedAt: now, nextProbeAt: now, nextReportAt: now}
+	return investigation{node: node, rank: rank, heartbeatInterval: baseHeartbeatInterval, openedAt: now, informedAt: now, nextProbeAt: now, nextReportAt: now}
 }
 
 // addReport records a report that has just arrived. isRemote means that it proves that the decider receives messages.
@@ -96,12 +98,15 @@ func (i *investigation) addReport(env platform.Env, from ident.Member, report *d
 	heardAt := now - transitTime - decodeMilliseconds(report.GetSilenceMs())
 	expiresAt := now + 2*decodeInterval(report.GetReportIntervalMs(), baseReportInterval) + baseProbeInterval + limits.jitterAllowance
 	i.heartbeatInterval = max(i.heartbeatInterval, decodeInterval(report.GetHeartbeatIntervalMs(), baseHeartbeatInterval))
-	i.addAccusation(accusation{accuser: from.Name, expiresAt: expiresAt, heardAt: heardAt, timeout: decodeMilliseconds(report.GetTimeoutMs())})
+	excessDelay, isDelayKnown := i.addAccusation(accusation{accuser: from.Name, expiresAt: expiresAt, heardAt: heardAt, timeout: decodeMilliseconds(report.GetTimeoutMs())})
 	i.observerCount = max(i.observerCount, int(min(report.GetObserverCount(), maxObserverCount)))
 	if report.GetRole() == detectorpb.Role_ROLE_WAITING_VOTER {
 		i.hasLocalDeciders = true
 	} else if isRemote {
 		i.recordRemoteReport(now, expiresAt)
+		if isDelayKnown {
+			i.informedAt = max(i.informedAt, now-excessDelay)
+		}
 	}
 }
 
@@ -118,17 +123,22 @@ func (i *investigation) findAccusation(accuser string) int {
 	return slices.IndexFunc(i.accusations, func(a accusation) bool { return a.accuser == accuser })
 }
 
-func (i *investigation) addAccusation(added accusation) {
+// addAccusation returns how much longer the report has taken than the fastest of its accuser, if it is not the first.
+func (i *investigation) addAccusation(added accusation) (excessDelay time.Duration, isKnown bool) {
 	index := i.findAccusation(added.accuser)
-	if index < 0 {
+	if added.earliestHeardAt = added.heardAt; index < 0 {
 		i.accusations = append(i.accusations, added)
-		return
+		return 0, false
 	}
+	previous := i.accusations[index]
+	added.earliestHeardAt = min(added.heardAt, previous.earliestHeardAt)
+	excessDelay = added.heardAt - added.earliestHeardAt
 	// Reports about the same heartbeat differ only by their delay, so the first estimate stays.
-	if previous := i.accusations[index]; added.heardAt < previous.heardAt+i.heartbeatInterval {
+	if added.heardAt < previous.heardAt+i.heartbeatInterval {
 		added.heardAt = previous.heardAt
 	}
 	i.accusations[index] = added
+	return excessDelay, true
 }
 
 func (i *investigation) recordRemoteReport(now, expiresAt time.Duration) {
@@ -163,6 +173,11 @@ func (i *investigation) getSilence(now time.Duration) time.Duration {
 		heardAt = max(heardAt, accusation.heardAt)
 	}
 	unreportedCount := max(0, i.observerCount-len(i.accusations))
+	for _, accusation := range i.accusations {
+		if i.observerCount > 1 && accusation.heardAt < heardAt-time.Duration(i.observerCount)*i.heartbeatInterval {
+			unreportedCount++ // It has missed a heartbeat before the silence, so it may have missed the last one too.
+		}
+	}
 	return now - heardAt - time.Duration(1+unreportedCount)*i.heartbeatInterval
 }
 

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// imminenceRoundTrips before the verdict, the upstream owners are told. The notice, their change of followers and the
-	// delivery of an input then end at about the verdict.
-	imminenceRoundTrips = 2
+	// The upstream owners are told imminenceHopCount one-way delays before the verdict: for the notice, their change of
+	// followers, its fsync, and the delivery of an input.
+	imminenceHopCount = 5
 	// finalProbeCount probes are answered before the verdict if the silence has ended.
 	finalProbeCount = 6
 )
@@ -56,7 +56,7 @@ func (d *localDecider) getThresholds(current *investigation) thresholds {
 
 func (d *localDecider) handleReport(from ident.Member, report *detectorpb.Report) {
 	suspect := ident.DecodeMember(report.GetSuspect())
-	if suspect.Name == d.env.Self.Name || !d.state.IsLive(suspect) {
+	if suspect.Name == d.env.Self.Name || !d.state.IsLive(suspect) || d.health.hasVoterVerdict(suspect.Name) {
 		return
 	}
 	now := d.env.Clock.Now()
@@ -100,11 +100,12 @@ func (d *localDecider) advanceInvestigations() {
 		if current.phase >= phaseDecided {
 			return now >= current.closeAt && !current.isAccusedNow(now)
 		}
-		hasLapsed := current.countAccusers(now) == 0
-		if hasLapsed && current.isAnnounced && !d.health.hasVoterVerdict(current.node.Member.Name) {
+		// The reports end soon after the timeout. If they end earlier, their refutations were lost, or this node is cut off.
+		hasLapsed, name := current.countAccusers(now) == 0, current.node.Member.Name
+		if hasLapsed && current.isAnnounced && current.getSilence(current.accusedAt) < d.timing.getTimeout() && d.health.getHealth(name) != Failed {
 			d.announceHealth(current, Alive)
 		}
-		return hasLapsed || !d.state.IsLive(current.node.Member)
+		return hasLapsed || d.health.hasVoterVerdict(name) || !d.state.IsLive(current.node.Member)
 	})
 	for _, current := range d.investigations {
 		d.advanceInvestigation(current, now)
@@ -126,22 +127,27 @@ func (d *localDecider) advanceInvestigation(current *investigation, now time.Dur
 	if current.phase != phaseSuspected {
 		return
 	}
-	// The observers report an earlier end of the silence. The slack of half an interval keeps timer noise from skipping a probe.
-	if now >= current.nextProbeAt && (silence >= limits.timeout-limits.responseTime-finalProbeCount*limits.probeInterval || limits.isLossy) {
+	// The observers report an earlier end of the silence, and any end that no verdict of this node can precede.
+	// The slack of half an interval keeps timer noise from skipping a probe.
+	isNearVerdict := silence >= limits.timeout-limits.responseTime-finalProbeCount*limits.probeInterval || limits.isLossy
+	if now >= current.nextProbeAt && isNearVerdict && (current.isConclusive(d.state, now) || !current.areReportsDue(now, limits)) {
 		current.firstProbeAt, current.nextProbeAt = cmp.Or(current.firstProbeAt, now), now+limits.probeInterval/2
 		probe := &detectorpb.Probe{Incarnation: current.node.Member.Incarnation, IsLocal: true}
 		sendDatagram(d.env, &detectorpb.Envelope{Message: &detectorpb.Envelope_Probe{Probe: probe}}, current.node.Member.Name)
 	}
 	hasProbed := current.firstProbeAt != 0 && now-current.firstProbeAt >= limits.responseTime+limits.jitterAllowance+limits.probeInterval
 	switch {
-	case !current.isConclusive(d.state, now) || d.mayBeRecovering(current, now):
-	case hasProbed && current.supportsVerdict(now, limits):
+	case d.mayBeRecovering(current, now):
+	case hasProbed && current.isConclusive(d.state, now) && current.supportsVerdict(now, limits) &&
+		current.getSilence(current.informedAt+limits.probeInterval) >= limits.timeout: // The prefetch of inputs may fill this node's downlink.
 		current.phase, current.closeAt = phaseDecided, now+limits.timeout
 		d.env.Logger.Info("node failed", "node", current.node.Member.Name)
 		d.announceHealth(current, Failed)
-	case !current.isImminent && silence >= limits.timeout-imminenceRoundTrips*limits.responseTime:
+	case !current.isImminent && silence >= limits.timeout-imminenceHopCount*limits.responseTime/2:
 		current.isImminent = true
 		d.announceHealth(current, Suspected)
+	case silence < limits.timeout:
+		d.alarm.FireWithin(limits.timeout - silence)
 	}
 }
 

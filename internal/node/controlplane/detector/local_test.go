@@ -9,6 +9,7 @@ import (
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/detector/detectorpb"
 	"furrow.example/furrow/internal/node/controlplane/detector/fleettest"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
@@ -140,6 +141,42 @@ func TestStandbyThatIsCutOffReachesNoVerdict(t *testing.T) {
 	fleet.Reconnect(suspect)
 	fleet.RunFor(time.Second)
 	require.Equal(t, Alive, fleet.detectors[standby].Health(suspect))
+}
+
+func TestQueueOnTheDownlinkOfAStandbyCausesNoVerdict(t *testing.T) {
+	t.Parallel()
+	fleet := startStandbyFleet(t, 1)
+	standby, verdicts, queueDelay := fleet.listLocalDeciders(suspect)[0], fleet.recordLocalVerdicts(), time.Duration(0)
+	fleet.Intercept = func(packet sim.Packet) bool {
+		var envelope detectorpb.Envelope
+		if packet.To != standby || packet.From.Name == standby || queueDelay == 0 || envelope.UnmarshalVT(packet.Payload) != nil {
+			return true
+		}
+		fleet.Host(standby).Env().Clock.AfterFunc(fleettest.FieldRadio.Link.Delay+queueDelay, func() { fleet.detectors[standby].handleMessage(packet.From, &envelope) })
+		return false
+	}
+	fleet.Link.Loss = 0 // The loss of the last heartbeat would lengthen the silence beyond the timeout.
+	for range 40 {
+		fleet.After(250*time.Millisecond+fleet.DrawDuration(40*time.Millisecond), func() { queueDelay = 90 * time.Millisecond }) // Its prefetch has started.
+		fleet.runOutage(290*time.Millisecond, time.Second+fleet.DrawDuration(baseHeartbeatInterval), suspect)
+		queueDelay = 0
+	}
+	require.Empty(t, *verdicts)
+}
+
+func TestStandbysLeaveASuspectWithALostObserverToTheVoters(t *testing.T) {
+	t.Parallel()
+	fleet := startStandbyFleet(t, 1)
+	fleet.Authority.HasQuorum = false
+	fleet.Disconnect(suspect, fleet.listObservers(suspect)[0])
+	fleet.RunFor(700 * time.Millisecond)
+	fleet.Intercept = func(packet sim.Packet) bool {
+		var envelope detectorpb.Envelope
+		require.NoError(t, envelope.UnmarshalVT(packet.Payload))
+		require.False(t, envelope.GetProbe().GetIsLocal() || envelope.GetReport().GetRole() >= detectorpb.Role_ROLE_LOCAL, "%v", &envelope)
+		return true
+	}
+	fleet.RunFor(time.Second)
 }
 
 func TestMostFadesReachNoVoter(t *testing.T) {

@@ -55,8 +55,10 @@ func (t *callTable) sendCall(from, to platform.Env, payloadBytes int, callback f
 
 func (t *callTable) handleCall(_ ident.Member, payload []byte) {
 	id := binary.BigEndian.Uint64(payload)
-	t.callbacks[id]()
-	delete(t.callbacks, id)
+	if callback, found := t.callbacks[id]; found { // The transport may deliver a message twice.
+		delete(t.callbacks, id)
+		callback()
+	}
 }
 
 // stream is a client's access to one task. It follows the routes of its active connection.
