@@ -88,6 +88,8 @@ bug, named by its id where it has one. [Open leads](open-leads.md) are suspicion
 
 ## Disk, CPU and memory
 
+- [WAL commits without a goroutine](decisions/asynchronous-commits.md)
+- [Fewer bytes and fsyncs on the flash](decisions/flash-writes.md)
 - [CPU per message](decisions/cpu-per-message.md)
 - [Disk admission: one rule, and reservations](decisions/disk-admission.md)
 - [Torn pages and damaged records](decisions/disk-damage.md)

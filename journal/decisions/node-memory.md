@@ -1,5 +1,7 @@
 # A node's memory
 
+The budget has since [risen to 52 MiB](asynchronous-commits.md#allocations-and-the-collector).
+
 ## Problem
 
 The largest RSS on `field_peak` was 93 MiB, and 81 in the next run. The limit is 64.

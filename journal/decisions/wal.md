@@ -42,6 +42,6 @@ measure how much of the charge reached the device. The remaining 1.9 is the part
   sectors valid again.
 - **Live data may fill 65% of the limit** (75% since testbed-findings.md). The rest pays for compaction (about two bytes copied per byte freed at that
   level) and for three prewritten files that keep votes and deletions writable on a full file system.
-- **Spare files that stay unused for 30 s are removed.** In `soak`, the largest disk moved between plateaus of 76 to 134 MiB, each several minutes long.
+- **Spare files that stay unused for 30 s are removed** (5 minutes since [flash-writes.md](flash-writes.md)). In `soak`, the largest disk moved between plateaus of 76 to 134 MiB, each several minutes long.
   The pool kept as many spares as used files, so a directory stayed at its peak size. The last four ten-minute means were 97, 93, 112 and 125 MiB before (seed 10),
   and 93, 101, 109 and 91 MiB at `6bbcbf8` (seed 11). The directories now shrink again, but the seeds differ, so this is no measure of the gain.

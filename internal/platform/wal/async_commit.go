@@ -8,7 +8,7 @@ import (
 )
 
 // dispatchCommit starts to write s.writing. The writer goroutine does that without a Committer, and for a batch that needs
-// another file, because creating one blocks.
+// another file, because creating one blocks. See journal/decisions/asynchronous-commits.md.
 func (s *Store) dispatchCommit() {
 	first := s.writing.extents[0]
 	if s.options.Committer == nil || len(s.writing.extents) > 1 || first.fileOffset == 0 || !s.pool.keepSpares(s.writing.requiredSpareCount) {
