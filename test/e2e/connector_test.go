@@ -105,7 +105,10 @@ func (b *bridgeFixture) startLoad() (stop func()) {
 }
 
 func findTask(tasks []taskStatus, stage string) taskStatus {
-	return tasks[slices.IndexFunc(tasks, func(task taskStatus) bool { return task.Stage == stage })]
+	if index := slices.IndexFunc(tasks, func(task taskStatus) bool { return task.Stage == stage }); index >= 0 {
+		return tasks[index]
+	}
+	return taskStatus{}
 }
 
 func TestConnectorsCopyEachMessageOnceUnderFaults(t *testing.T) {
@@ -181,6 +184,31 @@ func TestSinkWaitsOutAnOutageAndDeadLettersARefusedRow(t *testing.T) {
 	b.runCommand(servers.Password, "secret", "set", "password")
 	b.requireRows()
 	b.waitUntilHealthy("bridge")
+}
+
+func TestRemovedSinkThatWaitsIsCorrectedByAddingItAgain(t *testing.T) {
+	t.Parallel()
+	c, payloads := startCluster(t, 3), make(chan string, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if payload, _ := io.ReadAll(request.Body); request.URL.Path == "/current" {
+			payloads <- string(payload)
+		} else {
+			writer.WriteHeader(http.StatusNotFound)
+		}
+	}))
+	t.Cleanup(server.Close)
+	const stages, sink = "{name: export, stages: [{name: ingest, handler: identity}%s]}", ", {name: web, inputs: [ingest], sink: {http: {url: %q}}}"
+	waitForSink := func(name string) {
+		c.waitUntil(name+" waits", func() bool { return findTask(c.listTasks("export"), name).State == "waiting" })
+	}
+	c.runCommand(fmt.Sprintf(stages, fmt.Sprintf(sink, server.URL+"/former")), "pipeline", "submit", "-")
+	c.runCommand("backlog\n", "publish", "export")
+	waitForSink("web")
+	c.runCommand(fmt.Sprintf(stages, ""), "pipeline", "update", "-")
+	waitForSink("web@1")
+	c.runCommand(fmt.Sprintf(stages, fmt.Sprintf(sink, server.URL+"/current")), "pipeline", "update", "-")
+	c.waitUntil("the backlog is written", func() bool { return len(payloads) > 0 })
+	require.Equal(t, "backlog", <-payloads)
 }
 
 func TestHTTPAndMQTTSinksRepeatAMessageOnlyWithItsID(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"slices"
 	"strings"
 	"time"
 
@@ -49,7 +50,7 @@ func NewFactory(config Config, next executor.BackendFactory) executor.BackendFac
 		if i.ctx, i.cancel = context.WithCancel(context.Background()); stage.Source != nil {
 			return &sourceBackend{instance: i}
 		}
-		return &sinkBackend{instance: i}
+		return &sinkBackend{instance: i, maxMessageCount: executor.MaxBatchSteps}
 	}
 }
 
@@ -79,7 +80,8 @@ func (i *instance) Interrupt()                                      { i.cancel()
 
 // formatDetail returns one short line for text from a server or a message, without the values of secrets.
 func (i *instance) formatDetail(text string) string {
-	text = strings.Join(strings.Fields(i.redactor.RedactText(text)), " ")
+	lines := slices.Compact(strings.Split(i.redactor.RedactText(text), "\n")) // PostgreSQL's client has one for each attempt.
+	text = strings.Join(strings.Fields(strings.Join(lines, " ")), " ")
 	return strings.ToValidUTF8(text[:min(len(text), maxDetailBytes)], "?")
 }
 

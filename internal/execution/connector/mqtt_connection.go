@@ -1,14 +1,13 @@
 package connector
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
@@ -19,12 +18,8 @@ import (
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
-const (
-	// keepAliveSeconds detects a silent broker within twice that time.
-	keepAliveSeconds = 15
-	// disconnectTimeout bounds the wait for the broker to read the last acknowledgements.
-	disconnectTimeout = time.Second
-)
+// disconnectTimeout bounds the wait for the broker to read the last acknowledgements.
+const disconnectTimeout = time.Second
 
 // mqttBroker is what sources and sinks need to connect.
 type mqttBroker struct {
@@ -76,10 +71,15 @@ func (b mqttBroker) connect(request *paho.Connect, queue *mqttQueue) (*mqttConne
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", b.address, err)
 	}
+	return b.startSession(conn, request, queue)
+}
+
+func (b mqttBroker) startSession(conn net.Conn, request *paho.Connect, queue *mqttQueue) (_ *mqttConnection, err error) {
 	ended, end := context.WithCancelCause(context.Background())
 	c := &mqttConnection{session: state.NewInMemory(), socket: newMQTTSocket(conn, b.timeout, queue), ended: ended, end: end}
 	c.client = paho.NewClient(paho.ClientConfig{
-		Conn: c.socket, Session: unacknowledgingSession{c.session}, AuthHandler: refusingAuther{}, PacketTimeout: b.timeout,
+		Conn: c.socket, Session: unacknowledgingSession{c.session}, AuthHandler: refusingAuther{}, PingHandler: periodicPinger{},
+		PacketTimeout: math.MaxInt64 / 2, // The reply to a subscription can follow a long backlog.
 		OnClientError: func(err error) { end(fmt.Errorf("the connection to %s has ended: %w", b.address, err)) },
 		OnServerDisconnect: func(packet *paho.Disconnect) {
 			end(fmt.Errorf("%s has disconnected: %s", b.address, (&packets.Disconnect{ReasonCode: packet.ReasonCode}).Reason()))
@@ -90,7 +90,9 @@ func (b mqttBroker) connect(request *paho.Connect, queue *mqttQueue) (*mqttConne
 	}
 	request.KeepAlive, request.Username, request.Password = keepAliveSeconds, b.endpoint.User, []byte(b.secrets.Get(spec.SecretMQTTPassword))
 	request.UsernameFlag, request.PasswordFlag = request.Username != "", len(request.Password) > 0
-	if c.reply, err = c.client.Connect(b.ctx, request); err != nil && c.reply != nil {
+	ctx, cancel := context.WithTimeout(b.ctx, b.timeout)
+	defer cancel()
+	if c.reply, err = c.client.Connect(ctx, request); err != nil && c.reply != nil {
 		err = errors.New((&packets.Connack{ReasonCode: c.reply.ReasonCode}).Reason())
 	}
 	if err != nil {
@@ -113,57 +115,4 @@ func (c *mqttConnection) close() {
 	_, _ = (&paho.Disconnect{}).Packet().WriteTo(c.socket) // After an error, the client ends too.
 	<-c.client.Done()
 	_ = c.session.Close()
-}
-
-// mqttSocket buffers a connection. The client writes each packet in parts, between Lock and Unlock.
-type mqttSocket struct {
-	net.Conn
-	reader  *bufio.Reader
-	timeout time.Duration
-	queue   *mqttQueue
-
-	mutex  sync.Mutex
-	writer *bufio.Writer
-	// isCorked keeps packets in the buffer.
-	isCorked bool
-}
-
-func newMQTTSocket(conn net.Conn, timeout time.Duration, queue *mqttQueue) *mqttSocket {
-	return &mqttSocket{Conn: conn, reader: bufio.NewReaderSize(conn, 32<<10), writer: bufio.NewWriter(conn), timeout: timeout, queue: queue}
-}
-
-// Read waits while the queue is full, because the broker limits only the number of unacknowledged messages, and none of QoS 0.
-func (s *mqttSocket) Read(data []byte) (int, error) {
-	if s.queue != nil {
-		s.queue.waitForSpace()
-	}
-	return s.reader.Read(data)
-}
-
-func (s *mqttSocket) Write(data []byte) (int, error) { return s.writer.Write(data) }
-
-func (s *mqttSocket) Lock() {
-	if s.mutex.Lock(); !s.isCorked {
-		_ = s.SetWriteDeadline(time.Now().Add(s.timeout)) // A closed connection fails the write.
-	}
-}
-
-func (s *mqttSocket) Unlock() {
-	defer s.mutex.Unlock()
-	if !s.isCorked && s.writer.Flush() != nil {
-		_ = s.Close() // The client notices that.
-	}
-}
-
-func (s *mqttSocket) setCorked(isCorked bool) {
-	s.Lock()
-	defer s.Unlock()
-	s.isCorked = isCorked
-}
-
-func (s *mqttSocket) Close() error {
-	if s.queue != nil {
-		s.queue.markClosed()
-	}
-	return s.Conn.Close()
 }

@@ -146,6 +146,8 @@ func (s *mqttSource) openSession(wake func()) error {
 	case <-subscribed.Done():
 	case <-queue.firstMessage:
 	case <-connection.ended.Done():
+	case <-time.After(s.timeout):
+		connection.end(fmt.Errorf("%s has not answered the subscription within %v", s.address, s.timeout))
 	}
 	return nil
 }

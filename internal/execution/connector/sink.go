@@ -2,6 +2,7 @@ package connector
 
 import (
 	"errors"
+	"time"
 
 	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/task"
@@ -20,6 +21,8 @@ type reportFunc func(refusal error) error
 type sinkBackend struct {
 	*instance
 	sink sink
+	// maxMessageCount keeps a batch within the timeout on a slow link, where it would otherwise fail for ever.
+	maxMessageCount int
 }
 
 func (b *sinkBackend) Start() (_ executor.Traits, err error) {
@@ -37,8 +40,8 @@ func (b *sinkBackend) Start() (_ executor.Traits, err error) {
 }
 
 func (b *sinkBackend) Process(steps []executor.Step, report func(executor.Result) error) error {
-	messages := make([]task.Message, len(steps))
-	for index := range steps {
+	messages, startTime := make([]task.Message, min(len(steps), b.maxMessageCount)), time.Now()
+	for index := range messages {
 		messages[index] = steps[index].Message
 	}
 	var reportError error
@@ -57,6 +60,11 @@ func (b *sinkBackend) Process(steps []executor.Step, report func(executor.Result
 		reportError = report(result)
 		return reportError
 	})
+	if duration := time.Since(startTime); duration >= b.timeout/2 {
+		b.maxMessageCount = max(1, len(messages)/8)
+	} else if err == nil && duration < b.timeout/8 {
+		b.maxMessageCount = max(b.maxMessageCount, 2*len(messages))
+	}
 	if err == nil || reportError != nil {
 		return reportError
 	}

@@ -139,8 +139,10 @@ func (s *server) listKeptStages(ctx context.Context, current *controlstate.Pipel
 		if err != nil {
 			return nil, err
 		}
-		if !slices.ContainsFunc(table.rows[current.ID], func(row *overview.TaskRow) bool {
-			return row.GetStage() == stage.GetName() && (isFailed(taskstatus.State(row.GetState())) || taskstatus.State(row.GetState()) == taskstatus.Unplaced)
+		// A source reads no input, so it could not end the backlog of the removed stage.
+		if spec.GetStage(definition, spec.GetDefinedName(stage)).GetSource() != nil || !slices.ContainsFunc(table.rows[current.ID], func(row *overview.TaskRow) bool {
+			state := taskstatus.State(row.GetState())
+			return row.GetStage() == stage.GetName() && (isFailed(state) || state == taskstatus.Unplaced || state == taskstatus.Waiting)
 		}) {
 			kept = append(kept, uint32(stageIndex))
 		}

@@ -1,6 +1,7 @@
 package servers
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net"
@@ -49,11 +50,27 @@ type Client struct {
 	received []*paho.Publish
 }
 
+// packetSocket sends each packet with one write. The client writes it in parts, between Lock and Unlock.
+type packetSocket struct {
+	net.Conn
+	sync.Mutex
+	packet bytes.Buffer
+}
+
+func (s *packetSocket) Write(data []byte) (int, error) { return s.packet.Write(data) }
+
+func (s *packetSocket) Unlock() {
+	defer s.Mutex.Unlock()
+	if _, err := s.packet.WriteTo(s.Conn); err != nil {
+		_ = s.Close() // The client notices that.
+	}
+}
+
 // Connect subscribes to filters with QoS 1.
 func (m *Mosquitto) Connect(filters ...string) *Client {
 	conn, err := net.Dial("tcp", m.Address)
 	require.NoError(m.t, err)
-	c := &Client{t: m.t, client: paho.NewClient(paho.ClientConfig{Conn: packets.NewThreadSafeConn(conn), PacketTimeout: waitTimeout})}
+	c := &Client{t: m.t, client: paho.NewClient(paho.ClientConfig{Conn: &packetSocket{Conn: conn}, PacketTimeout: waitTimeout})}
 	c.client.AddOnPublishReceived(func(received paho.PublishReceived) (bool, error) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()

@@ -122,24 +122,33 @@ func (l slowSink) Launch(id ident.TaskID, pipeline *furrowv1.PipelineSpec, ready
 }
 
 func (i slowInstance) Process(steps []executor.Step, done func([]executor.Result, error)) {
-	i.clock.AfterFunc(50*time.Millisecond, func() { i.Instance.Process(steps, done) })
+	const roundTrip = 50 * time.Millisecond
+	i.clock.AfterFunc(roundTrip, func() {
+		i.Instance.Process(steps, func(results []executor.Result, err error) {
+			results[0].CallDuration += roundTrip
+			done(results, err)
+		})
+	})
 }
 
-func startConnectors(t *testing.T) *externalSystems {
+func startConnectors(t *testing.T, pipelineFile string) *externalSystems {
 	s := &externalSystems{fixture: &fixture{t: t}, rows: map[string]string{}}
 	newBackend := func(id ident.TaskID, pipeline *furrowv1.PipelineSpec) executor.Backend {
 		require.True(t, spec.IsConnector(pipeline.Stages[id.StageIndex()]))
 		return &modelConnector{systems: s, isSource: id.StageIndex() == 0}
 	}
-	var err error
-	s.Cluster, err = simulator.StartCluster(simulator.Options{Seed: 1, NodeCount: 9, WrapLauncher: func(clock platform.Clock, _ executor.Launcher) executor.Launcher {
+	options := simulator.Options{Seed: 1, NodeCount: 9, Labels: []map[string]string{{"class": "drone"}}}
+	options.WrapLauncher = func(clock platform.Clock, _ executor.Launcher) executor.Launcher {
 		return slowSink{executor.NewSimulatedBackendLauncher(clock, newBackend), clock}
-	}})
+	}
+	var err error
+	s.Cluster, err = simulator.StartCluster(options)
 	require.NoError(t, err)
-	s.pipeline, err = s.Submit(connectorPipeline)
+	s.pipeline, err = s.Submit(pipelineFile)
 	require.NoError(t, err)
 	s.World.RunFor(time.Second)
 	require.NoError(t, s.WaitUntilHealthy())
+	s.waitUntil("the source has connected", func() bool { return s.session != nil })
 	s.source, s.sink = ident.NewTaskID(s.pipeline.ID, 0, 0), ident.NewTaskID(s.pipeline.ID, 1, 0)
 	return s
 }
@@ -167,7 +176,7 @@ func (s *externalSystems) requireRows() {
 
 func TestSinkWritesLargeBatchesAndDeadLettersSingleMessages(t *testing.T) {
 	t.Parallel()
-	s := startConnectors(t)
+	s := startConnectors(t, connectorPipeline)
 	deadLetters := s.NewConsumer(s.sink, gateway.OutputDeadLetters, "reader")
 	s.publishMessages(5000)
 	s.requireRows()
@@ -180,7 +189,7 @@ func TestSinkWritesLargeBatchesAndDeadLettersSingleMessages(t *testing.T) {
 
 func TestSourceThatIsCutOffNeitherAcknowledgesNorTakesTheSessionBack(t *testing.T) {
 	t.Parallel()
-	s := startConnectors(t)
+	s := startConnectors(t, connectorPipeline)
 	s.publishMessages(100)
 	s.requireRows()
 	s.World.RunFor(time.Second)
@@ -194,4 +203,20 @@ func TestSourceThatIsCutOffNeitherAcknowledgesNorTakesTheSessionBack(t *testing.
 	s.publishMessages(100)
 	s.requireRows()
 	require.Equal(t, 2, s.connectionCount)
+}
+
+func TestDirectorySourceReleasesFilesOnlyAfterTheUpload(t *testing.T) {
+	t.Parallel()
+	s := startConnectors(t, `
+name: survey
+stages:
+- {name: frames, source: {directory: {path: /camera, delete: true}}, constraints: {class: drone}}
+- {name: database, inputs: [frames], sink: {http: {url: "http://database.invalid"}}}`)
+	s.World.Isolate(s.World.Hosts()[0].Name)
+	s.publishMessages(100)
+	s.World.RunFor(time.Minute)
+	require.Equal(t, 100, s.sentCount)
+	require.Zero(t, s.releasedCount, "files were released before the upload")
+	s.World.Heal()
+	s.requireRows()
 }

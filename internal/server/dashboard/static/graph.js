@@ -79,7 +79,7 @@ function renderStage({ name, parallelism, connector, activity, health, perNode }
   const progress = health.state === "healthy"
     ? formatInputRate(activity)
     : createSVGElement("tspan", { class: "state" }, health.state);
-  const note = connector ? ` · ${connector}` : health.state === "healthy" && ` in · ${formatOutputRate(activity)} out`;
+  const note = connector && health.state !== "dead_lettering" ? ` · ${connector}` : health.state === "healthy" && ` in · ${formatOutputRate(activity)} out`;
   return createSVGElement("g", { class: `stage ${classifyHealth(health)}`, "data-stage": name, transform: `translate(${left} ${top})` },
     createSVGElement("title", {}, `${name}: ${formatInputRate(activity)} in, ${formatOutputRate(activity)} out`),
     createSVGElement("rect", { width: BOX_WIDTH, height: BOX_HEIGHT, rx: 9 }),
