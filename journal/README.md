@@ -70,6 +70,7 @@ bug, named by its id where it has one. [Open leads](open-leads.md) are suspicion
 ## Tasks and pipelines
 
 - [Code distribution](decisions/artifacts.md)
+- [Sources, sinks, commit callbacks and retries](decisions/connectors.md)
 - [Secrets](decisions/secrets.md)
 - [Batches for inference](decisions/batches.md)
 - [Keyed state](decisions/keyed-state.md)
