@@ -36,6 +36,7 @@ func StartPostgres(t testing.TB, settings ...string) *Postgres {
 		p.arguments = append(p.arguments, "-c", setting)
 	}
 	p.Start()
+	p.Execute("SELECT 1") // The server listens before it accepts sessions.
 	return p
 }
 
