@@ -25,14 +25,37 @@ type massFailureDetector struct {
 	failureTimes []time.Duration
 	// endTime is when the failovers of the last mass failure have had their time.
 	endTime time.Duration
+	// nextWriteTime is when sendPacedRepair may send again.
+	nextWriteTime time.Duration
 }
 
-// recordFailure never extends endTime, and leaves as much time between two periods, so that no repair is deferred for long.
+// recordFailure never extends endTime, and leaves as much time between two periods, so that no repair is slowed for long.
 func (d *massFailureDetector) recordFailure(nodeCount int) {
 	now, timeout := d.env.Clock.Now(), getFailureTimeout(d.env)
 	d.failureTimes = append(slices.DeleteFunc(d.failureTimes, func(earlier time.Duration) bool { return now-earlier > timeout }), now)
 	duration := min(massFailoverReplyCount*computeReplyTimeout(d.env, ""), maxMassFailoverTimeoutCount*timeout, maxTransferAllowance)
 	if len(d.failureTimes) >= max(minMassFailureCount, nodeCount/nodesPerMassFailure) && (d.endTime == 0 || now >= d.endTime+duration) {
 		d.endTime = now + duration
+	}
+}
+
+// getPacingEnd leaves time for the planned changes of followers, which make some repairs unnecessary.
+func (d *massFailureDetector) getPacingEnd() time.Duration {
+	return d.endTime + min(2*computeReplyTimeout(d.env, ""), getFailureTimeout(d.env))
+}
+
+func (d *massFailureDetector) isPacingRepairs() bool {
+	return d.endTime != 0 && d.env.Clock.Now() < d.getPacingEnd()
+}
+
+// sendPacedRepair sends one write of this node per failure timeout. The least window, one per round trip on every node, would fill a cell.
+func (d *massFailureDetector) sendPacedRepair(log *Log) {
+	if previousBytes := log.countRepairBytes(); d.env.Clock.Now() >= d.nextWriteTime {
+		if log.sendRepair(1); log.countRepairBytes() > previousBytes {
+			d.nextWriteTime = d.env.Clock.Now() + getFailureTimeout(d.env)
+		}
+	}
+	if now := d.env.Clock.Now(); now < d.nextWriteTime {
+		log.alarm.FireWithin(min(d.nextWriteTime, d.getPacingEnd()) - now)
 	}
 }

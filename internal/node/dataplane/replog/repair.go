@@ -85,9 +85,13 @@ func (q *repairQueue) sendRepairs(env platform.Env) {
 		if q.inFlightBytes >= windowBytes {
 			return
 		}
-		previousBytes := queued.log.countRepairBytes()
-		queued.log.sendRepair(windowBytes - q.inFlightBytes)
-		q.inFlightBytes += queued.log.countRepairBytes() - previousBytes
+		log, previousBytes := queued.log, queued.log.countRepairBytes()
+		if massFailure := &log.service.massFailure; queued.copyCount > 1 && massFailure.isPacingRepairs() {
+			massFailure.sendPacedRepair(log)
+		} else {
+			log.sendRepair(windowBytes - q.inFlightBytes)
+		}
+		q.inFlightBytes += log.countRepairBytes() - previousBytes
 	}
 }
 
@@ -108,10 +112,6 @@ func (l *Log) advanceRepair() {
 		}
 	}
 	if len(l.layout.Segments) > 1 {
-		if endTime := l.service.massFailure.endTime; l.env.Clock.Now() < endTime && l.countCopies() > 1 {
-			l.repairStartTime = max(l.repairStartTime, endTime+2*computeReplyTimeout(l.env, "")) // Planned changes come first.
-			l.service.repairs.remove(l)
-		}
 		if !l.hasPassed(l.repairStartTime) {
 			return
 		}

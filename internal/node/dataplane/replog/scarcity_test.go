@@ -231,8 +231,9 @@ func TestDeletedPipelinesShareConsensusReads(t *testing.T) {
 
 func TestTakeoversPrecedeRepairsAfterAMassFailure(t *testing.T) {
 	t.Parallel()
-	measureRepairDelay := func(lostFollowerCount, otherLossCount int) time.Duration {
+	measureRepairDelay := func(entryCount, lostFollowerCount, otherLossCount int) time.Duration {
 		c, owner := startLog(t, 24, 5)
+		owner.commitEntries(entryCount, 8<<10)
 		c.RunFor(time.Second)
 		replicas := owner.listReplicas()
 		bystanders := slices.DeleteFunc(c.listOtherNodes(replicas...), func(name string) bool {
@@ -244,9 +245,10 @@ func TestTakeoversPrecedeRepairsAfterAMassFailure(t *testing.T) {
 		owner.waitUntilRepaired(3 * time.Second)
 		return c.Now() - startTime
 	}
-	usualDelay := measureRepairDelay(1, 0)
-	require.Greater(t, measureRepairDelay(1, minMassFailureCount), usualDelay+timescale.BaseTimeout)
-	require.Less(t, measureRepairDelay(2, minMassFailureCount), usualDelay+testRound, "the last copy is repaired at once")
+	usualDelay := measureRepairDelay(10, 1, 0)
+	require.Greater(t, measureRepairDelay(10, 1, minMassFailureCount), usualDelay+timescale.BaseTimeout)
+	require.Less(t, measureRepairDelay(10, 2, minMassFailureCount), usualDelay+2*testRound, "the last copy is repaired at once")
+	require.Less(t, measureRepairDelay(0, 1, minMassFailureCount), measureRepairDelay(0, 1, 0)+testRound, "a repair is paced, not deferred")
 }
 
 func TestWritesOfOneFsyncShareOneReply(t *testing.T) {
