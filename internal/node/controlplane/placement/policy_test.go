@@ -172,7 +172,7 @@ func TestWitnessesAreSpreadAndStableUntilTwoAreStale(t *testing.T) {
 	c.assignTask(producerTask, 0, 1)
 	witnesses := c.recordWitnesses(producerTask)
 	require.Len(t, witnesses, 11)
-	require.NotContains(t, witnesses, newMember(0))
+	require.Contains(t, witnesses, newMember(0), "the owner")
 	require.GreaterOrEqual(t, c.countZones(witnesses...), 10)
 	require.Greater(t, len(slices.DeleteFunc(slices.Clone(witnesses), func(m ident.Member) bool { return slices.Contains(voters, m) })), 5)
 

@@ -11,15 +11,16 @@ import (
 
 // The costs of a witness.
 const (
-	costWitnessVoter = 1
+	// costWitnessWithoutRole prefers the owners and standbys of the group. A loss that spares its logs then tends to spare its witness
+	// majority too, and they have sessions with each other.
+	costWitnessWithoutRole = 1
+	costWitnessVoter       = 1
 	// costWitnessPerMember applies for each member in the same zone or, if those are more, in the same cell.
-	costWitnessPerMember = 2
+	costWitnessPerMember = 4
 	// costWitnessPerHop applies beyond the cells that are adjacent to the home. Each of those then gets two members first.
-	costWitnessPerHop = 3
+	costWitnessPerHop = 6
 	// costWitnessVoterMajority keeps the loss of the control plane's quorum from also stopping follower replacement.
 	costWitnessVoterMajority = 100
-	// costWitnessOwner is high because an owner is absent whenever its failover needs the witnesses.
-	costWitnessOwner = 1000
 	// costWitnessCellMajority is no limit, because a fleet may have two cells.
 	costWitnessCellMajority = 10_000
 )
@@ -63,18 +64,18 @@ type witnessCandidate struct {
 }
 
 // rankLocation returns the nodes of one location that chooseMembers may need, cheapest first.
-func (c *witnessCandidates) rankLocation(nodes []*controlstate.Node, key rendezvous.Key, owners []string) (ranked []witnessCandidate) {
+func (c *witnessCandidates) rankLocation(nodes []*controlstate.Node, key rendezvous.Key, holders []*controlstate.Node) (ranked []witnessCandidate) {
 	compareCandidates := func(a, b witnessCandidate) int {
 		return cmp.Or(cmp.Compare(a.cost, b.cost), cmp.Compare(a.score, b.score))
 	}
 	for _, node := range nodes {
 		name := node.Member.Name
-		candidate := witnessCandidate{node: node, score: key.Score(name)}
+		candidate := witnessCandidate{node: node, cost: costIf(!slices.Contains(holders, node), costWitnessWithoutRole), score: key.Score(name)}
 		if len(ranked) >= c.zoneLimit && compareCandidates(candidate, ranked[len(ranked)-1]) > 0 {
 			continue
 		}
 		candidate.isVoter = c.isVoter[name]
-		candidate.cost = costIf(candidate.isVoter, costWitnessVoter) + costIf(slices.Contains(owners, name), costWitnessOwner)
+		candidate.cost += costIf(candidate.isVoter, costWitnessVoter)
 		index, _ := slices.BinarySearchFunc(ranked, candidate, compareCandidates)
 		ranked = slices.Insert(ranked, index, candidate)
 		ranked = ranked[:min(len(ranked), c.zoneLimit)]
@@ -86,14 +87,18 @@ func (c *witnessCandidates) rankLocation(nodes []*controlstate.Node, key rendezv
 // Owners whose views differ in a few nodes therefore differ in at most as many members.
 func (c *witnessCandidates) chooseMembers(group witnessGroup, tasks []*controlstate.Task) (members []ident.Member) {
 	key := rendezvous.Key(rendezvous.Key(uint64(group.pipeline) + uint64(group.index)).Score("witnesses"))
-	var owners []string
+	var holders []*controlstate.Node
 	for _, task := range tasks {
-		owners = append(owners, task.Owner.Name)
+		for _, name := range [...]string{task.Owner.Name, task.Standby, task.SecondStandby} {
+			if node, found := c.state.Node(name); found {
+				holders = append(holders, node)
+			}
+		}
 	}
-	home, hasHome := c.findHome(group, owners)
+	home, hasHome := c.findHome(group, holders)
 	queues, hopCosts := make([][]witnessCandidate, len(c.locations)), make([]int, len(c.locations))
 	for index, nodes := range c.locations {
-		if queues[index] = c.rankLocation(nodes, key, owners); hasHome {
+		if queues[index] = c.rankLocation(nodes, key, holders); hasHome {
 			hopCosts[index] = costWitnessPerHop * max(0, c.state.CountHops(home, nodes[0].GetCell())-1)
 		}
 	}
@@ -122,14 +127,9 @@ func (c *witnessCandidates) chooseMembers(group witnessGroup, tasks []*controlst
 }
 
 // findHome takes the cell of the first owner until the pipeline has a home.
-func (c *witnessCandidates) findHome(group witnessGroup, owners []string) (cell string, found bool) {
-	if cell, found = c.state.FindHome(group.pipeline); found || !c.state.HasGeography() {
+func (c *witnessCandidates) findHome(group witnessGroup, holders []*controlstate.Node) (cell string, found bool) {
+	if cell, found = c.state.FindHome(group.pipeline); found || !c.state.HasGeography() || len(holders) == 0 {
 		return cell, found
 	}
-	for _, name := range owners {
-		if node, found := c.state.Node(name); found {
-			return node.GetCell(), true
-		}
-	}
-	return "", false
+	return holders[0].GetCell(), true
 }

@@ -27,11 +27,18 @@ func TestTasksOfAPipelinePreferTheSameWitnessesInGroups(t *testing.T) {
 	}
 	for index, members := range sets {
 		require.Equal(t, sets[index/maxGroupSize*maxGroupSize], members, "task %d", index)
-		require.NotContains(t, members, newMember(index))
 		require.Equal(t, maxWitnessCount, c.countZones(members...))
 	}
 	require.NotEqual(t, sets[0], sets[maxGroupSize])
 	require.NotEqual(t, sets[0], c.policy.ChooseWitnesses(producerTask))
+}
+
+func TestOwnersAndStandbysOfAGroupAreItsWitnesses(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(200, 12)
+	c.assignTask(producerTask, 20, 21)
+	c.assignTask(consumerTask, 22, 23)
+	require.Subset(t, c.policy.ChooseWitnesses(producerTask), listMembers(20, 21, 22, 23))
 }
 
 func TestGroupFollowsTheFirstReplacementOfItsWitnesses(t *testing.T) {

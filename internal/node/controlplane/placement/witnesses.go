@@ -59,8 +59,9 @@ func (p *Policy) MustReplaceWitnesses(task ident.TaskID, witnesses []ident.Membe
 		return found && node.Status == controlstate.NodeDraining
 	}
 	upCount := countUpMembers(p.state, witnesses)
+	isExposed := !keepsMajorityAfterZoneLoss(p.state, witnesses) || !keepsMajorityAfterCellLoss(p.state, witnesses)
 	return slices.ContainsFunc(witnesses, isDraining) || upCount < len(witnesses) && upCount <= maxEndangeredWitnessCount ||
-		isSafer(p.state, p.ChooseWitnesses(task), witnesses)
+		isExposed && isSafer(p.state, p.ChooseWitnesses(task), witnesses)
 }
 
 // isSafer reports whether only the first set keeps a majority after the loss of any zone, or else after that of any measured cell.

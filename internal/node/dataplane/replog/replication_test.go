@@ -204,6 +204,7 @@ func TestWitnessesOfAllLogsAreReplacedByOneProposal(t *testing.T) {
 	owners := openAllOn(c, "n0", "n1")
 	require.Equal(t, 1, c.authority.ProposalCount)
 	previous := c.histories[0].getRecord().Witnesses
+	previous.Members = slices.DeleteFunc(slices.Clone(previous.Members), func(member ident.Member) bool { return member.Name == "n0" })
 	c.failNodes(previous.Members[0].Name, previous.Members[1].Name, previous.Members[2].Name)
 	c.RunFor(2 * time.Second)
 	require.Equal(t, 2, c.authority.ProposalCount)

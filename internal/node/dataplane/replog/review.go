@@ -18,6 +18,8 @@ const (
 	// witnessSpreadPerNode spreads the witness replacements after a dropout, each a consensus command, over a time that
 	// grows with the cluster.
 	witnessSpreadPerNode = 10 * time.Millisecond
+	// requiredWitnessSpreadPerNode applies instead to an endangered set in a cluster whose replacements share commands.
+	requiredWitnessSpreadPerNode = time.Millisecond
 	// maxWitnessChangeDelay, at the base time scale, is twice the least wait of an optional witness replacement. That costs
 	// about 90 messages per log, so it follows the failovers and repairs, and covers all changes of the cluster until then.
 	maxWitnessChangeDelay = 8 * time.Second
@@ -36,8 +38,17 @@ func (s *Service) reviewMembers() {
 			log.scheduleAdvance()
 		}
 	}
-	if len(s.logs) > 0 && !s.witnessAlarm.IsPending() {
-		s.witnessAlarm.Reset(time.Duration(s.env.Random.IntN(s.control.State().CountNodes()+1)) * witnessSpreadPerNode)
+	isRequired := func(log *Log) bool {
+		members := log.witnesses.current.Members
+		return log.witnesses.next == nil && s.placement.MustReplaceWitnesses(log.task, members)
+	}
+	drawDelay := func(delayPerNode time.Duration) time.Duration {
+		return time.Duration(s.env.Random.IntN(s.control.State().CountNodes()+1)) * delayPerNode
+	}
+	if s.control.State().CountNodes() >= minDeferringClusterSize && slices.ContainsFunc(s.listLogs(), isRequired) {
+		s.witnessAlarm.FireWithin(drawDelay(requiredWitnessSpreadPerNode))
+	} else if len(s.logs) > 0 && !s.witnessAlarm.IsPending() {
+		s.witnessAlarm.Reset(drawDelay(witnessSpreadPerNode))
 	}
 }
 

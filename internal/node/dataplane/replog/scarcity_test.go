@@ -80,7 +80,8 @@ func TestRequestsToSlowWitnessesWaitForTheFailureTimeout(t *testing.T) {
 	owner.log.publishManifest(owner.log.layout)
 	owner.log.scheduleAdvance()
 	c.waitUntil(failureTimeout, "the manifest is durable", owner.log.witnesses.isLatestDurable)
-	require.Equal(t, len(owner.history.getRecord().Witnesses.Members), counts.manifests)
+	isOwner := func(member ident.Member) bool { return member.Name == "n0" }
+	require.Equal(t, len(slices.DeleteFunc(slices.Clone(owner.history.getRecord().Witnesses.Members), isOwner)), counts.manifests)
 }
 
 func TestReportedDropRepeatsOnlyTheLostWrites(t *testing.T) {
