@@ -47,8 +47,8 @@ stages:
 // Fleet is a simulated cluster. Its methods must run on one locked thread, whose CPU time it reads.
 type Fleet struct {
 	World *sim.World
-	// Learner is a measured inner node of the control tree. SpareLearner has no children.
-	Learner, SpareLearner *node.Node
+	// Learner is a measured inner node of the control tree.
+	Learner *node.Node
 
 	voters []*node.Node
 	agent  *node.Node
@@ -95,7 +95,7 @@ func (f *Fleet) startWholeNodes() (err error) {
 	for index := range voterCount {
 		f.voters = append(f.voters, f.startWholeNode(fmt.Sprint("voter-", index), index, map[string]string{"voter": "preferred"}))
 	}
-	f.agent, f.Learner, f.SpareLearner = f.startWholeNode("agent", 0, nil), f.startWholeNode("learner", 1, nil), f.startWholeNode("spare", 2, nil)
+	f.agent, f.Learner = f.startWholeNode("agent", 0, nil), f.startWholeNode("learner", 1, nil)
 	f.state = f.agent.Control.State()
 	f.voters[0].Control.Bootstrap(func(result error) { err = result })
 	f.World.RunFor(15 * time.Second) // Only a node with some uptime is preferred.

@@ -10,11 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"furrow.example/furrow/internal/node/controlplane/controlstate"
-	"furrow.example/furrow/internal/node/controlplane/controlstate/controlstatepb"
 	"furrow.example/furrow/internal/node/controlplane/detector"
 	"furrow.example/furrow/internal/node/status/query/querypb"
-	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/testing/stubfleet"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
@@ -36,6 +33,12 @@ func TestVotersFailOverAZoneOfStubsUnderChurn(t *testing.T) {
 	require.Less(t, result.Assignment.P99, 1500.0)
 	require.Zero(t, result.OverdueTaskCount)
 	require.Positive(t, result.WitnessChangesPerSecond)
+
+	learner, _, err := fleet.JoinLearner("newcomer")
+	require.NoError(t, err)
+	rejoin, err := fleet.DisconnectLearner(learner, 5*time.Second)
+	require.NoError(t, err)
+	require.Less(t, rejoin.Duration, 3*time.Second)
 }
 
 func collectGarbage() (heapBytes uint64) {
@@ -86,6 +89,21 @@ func reportStatusCost(b *testing.B, fleet *stubfleet.Fleet) {
 	b.ReportMetric(measurePeriod(fleet, 2*time.Second).Learner.LongestEvent.Seconds()*1000, "dashboard-longest-ms")
 }
 
+// reportCatchUps measures a node that joins, its heap with the records of its simulated disk, and its return after 30 s.
+func reportCatchUps(b *testing.B, fleet *stubfleet.Fleet) {
+	heapBytes := collectGarbage()
+	learner, join, err := fleet.JoinLearner("newcomer")
+	require.NoError(b, err)
+	b.ReportMetric(float64(collectGarbage()-heapBytes)/(1<<20), "node-heap-MiB")
+	rejoin, err := fleet.DisconnectLearner(learner, 30*time.Second)
+	require.NoError(b, err)
+	for phase, result := range map[string]stubfleet.CatchUp{"join": join, "return": rejoin} {
+		b.ReportMetric(result.Duration.Seconds()*1000, phase+"-ms")
+		b.ReportMetric(result.LongestEvent.Seconds()*1000, phase+"-longest-ms")
+		b.ReportMetric(float64(result.ReceivedBytes)/1000, phase+"-kB")
+	}
+}
+
 // BenchmarkFleet measures steady churn, and then the loss of two of 40 zones. Run it with -benchtime 1x.
 func BenchmarkFleet(b *testing.B) {
 	for _, stubCount := range []int{600, 2000, 5000, 10000} {
@@ -95,8 +113,8 @@ func BenchmarkFleet(b *testing.B) {
 				fleet, err := stubfleet.Start(*seed, stubCount)
 				require.NoError(b, err)
 				fleet.StartChurn()
-				fleet.World.RunFor(2 * time.Minute) // The witness sets become as stale as they will stay.
-				b.ReportMetric(float64(measureStateBytes(fleet))/(1<<20), "state-MiB")
+				fleet.World.RunFor(90 * time.Second) // With the catch-ups, the witness sets become as stale as they will stay.
+				reportCatchUps(b, fleet)
 				fleet.SlowDown(*slowdown)
 				churn := measurePeriod(fleet, *duration)
 				reportCost(b, "voter", churn.Voter)
@@ -111,16 +129,4 @@ func BenchmarkFleet(b *testing.B) {
 			}
 		})
 	}
-}
-
-// measureStateBytes returns the heap of a copy of the control state, as a node has it after a snapshot.
-func measureStateBytes(fleet *stubfleet.Fleet) uint64 {
-	encoded := platform.Encode(fleet.Learner.Control.State().Encode())
-	heapBytes := collectGarbage()
-	var snapshot controlstatepb.Snapshot
-	_ = snapshot.UnmarshalVT(encoded)
-	state, _ := controlstate.DecodeState(&snapshot)
-	snapshot.Reset()
-	defer runtime.KeepAlive([]any{state, encoded})
-	return collectGarbage() - heapBytes
 }
