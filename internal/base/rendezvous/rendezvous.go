@@ -2,7 +2,12 @@
 // order without communication, and adding or removing a name does not reorder the others.
 package rendezvous
 
-import "github.com/cespare/xxhash/v2"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
 
 // Key selects one pseudorandom order of all names.
 type Key uint64
@@ -22,4 +27,20 @@ func (k Key) Score(name string) uint64 {
 	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
 	value = (value ^ value>>27) * 0x94d049bb133111eb
 	return value ^ value>>31
+}
+
+// Sort orders values by the score of their names. It hashes each name once, because values may be all nodes of a cluster.
+func Sort[T any](key Key, values []T, getName func(T) string) {
+	type scoredValue struct {
+		score uint64
+		value T
+	}
+	scored := make([]scoredValue, len(values))
+	for index, value := range values {
+		scored[index] = scoredValue{key.Score(getName(value)), value}
+	}
+	slices.SortFunc(scored, func(a, b scoredValue) int { return cmp.Compare(a.score, b.score) })
+	for index := range scored {
+		values[index] = scored[index].value
+	}
 }

@@ -1,7 +1,6 @@
 package controlstate
 
 import (
-	"cmp"
 	"slices"
 
 	"furrow.example/furrow/internal/base/rendezvous"
@@ -12,7 +11,7 @@ import (
 func (s *State) RankLiveNodes(kind, name string) []*Node {
 	key := rendezvous.NewKey(kind, name)
 	nodes := slices.DeleteFunc(slices.Clone(s.Nodes()), func(node *Node) bool { return node.Status == NodeDown })
-	slices.SortFunc(nodes, func(a, b *Node) int { return cmp.Compare(key.Score(a.Member.Name), key.Score(b.Member.Name)) })
+	rendezvous.Sort(key, nodes, func(node *Node) string { return node.Member.Name })
 	return nodes
 }
 

@@ -28,8 +28,7 @@ func RankVoters(state *controlstate.State, subject string) []string {
 			names = append(names, voter.Name)
 		}
 	}
-	key := newDeciderKey(subject)
-	slices.SortFunc(names, func(a, b string) int { return cmp.Compare(key.Score(a), key.Score(b)) })
+	rendezvous.Sort(newDeciderKey(subject), names, func(name string) string { return name })
 	return append(names, degradedNames...)
 }
 

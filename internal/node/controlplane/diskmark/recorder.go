@@ -1,7 +1,6 @@
 package diskmark
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -108,21 +107,20 @@ func (r *recorder) chooseObservers() []ident.Member {
 		return chosen
 	}
 	key := newObserverKey(r.env.Self.Name)
-	computeRank := func(node *controlstate.Node) int {
-		rank := 0
+	nodes := slices.Clone(r.state.Nodes())
+	rendezvous.Sort(key, nodes, func(node *controlstate.Node) string { return node.Member.Name })
+	byRank := map[int][]*controlstate.Node{}
+	for _, node := range nodes {
+		rank := 4 * int(node.Status)
 		if r.areBothVoters(node.Member) {
 			rank += 2
 		}
 		if !slices.ContainsFunc(r.observers, node.Member.HasSameDisk) {
 			rank++
 		}
-		return rank
+		byRank[rank] = append(byRank[rank], node)
 	}
-	ranked := slices.SortedFunc(slices.Values(r.state.Nodes()), func(a, b *controlstate.Node) int {
-		return cmp.Or(cmp.Compare(a.Status, b.Status), cmp.Compare(computeRank(a), computeRank(b)),
-			cmp.Compare(key.Score(a.Member.Name), key.Score(b.Member.Name)))
-	})
-	for _, node := range ranked {
+	for _, node := range slices.Concat(platform.ListSortedValues(byRank)...) {
 		if len(chosen) < observerCount && node.Member.Name != r.env.Self.Name && !slices.ContainsFunc(chosen, node.Member.HasSameDisk) {
 			chosen = append(chosen, node.Member)
 		}

@@ -1,11 +1,11 @@
 package diskmark
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
 
+	"furrow.example/furrow/internal/base/rendezvous"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/diskmark/diskmarkpb"
@@ -155,7 +155,7 @@ func (v *verifier) listObservers(subject ident.Member, own []*diskmarkpb.Mark) (
 		}
 	}
 	key := newObserverKey(subject.Name)
-	slices.SortFunc(observers, func(a, b ident.Member) int { return cmp.Compare(key.Score(a.Name), key.Score(b.Name)) })
+	rendezvous.Sort(key, observers, func(observer ident.Member) string { return observer.Name })
 	observers = slices.Clone(observers[:min(len(observers), 2*observerCount)])
 	for _, mark := range own {
 		observers = append(observers, ident.DecodeMembers(mark.GetObservers())...)
