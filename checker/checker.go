@@ -84,6 +84,9 @@ func New(topology *Topology, maxStall time.Duration) *Checker {
 func (c *Checker) Observe(record Record) {
 	c.findings.now = record.Time
 	c.findings.observeExcess(record.Event)
+	if c.flow.observeHeld(record.Event) {
+		return
+	}
 	switch event := record.Event.(type) {
 	case *Published:
 		c.flow.publish(event.Message)
@@ -112,6 +115,9 @@ func (c *Checker) Observe(record Record) {
 	case *Stepped:
 		rank := c.instances.observeStep(record.Node, event)
 		c.flow.observeStep(event, rank)
+		if !event.IsReplay && c.findings.topology.IsPerNode(event.Task) {
+			c.flow.addLocalStep(record.Node, event)
+		}
 	case *Snapshotted:
 		c.instances.observeSnapshot(record.Node, event)
 	case *Restored:
@@ -156,6 +162,7 @@ func (c *Checker) observeFault(node string, event *Faulted) {
 		}
 		c.findings.coverage.AlteredDisks++
 		c.flow.spools.observeAlteredDisk(node)
+		c.flow.holdTasks(node)
 	}
 }
 

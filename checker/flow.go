@@ -43,6 +43,11 @@ type sender struct {
 
 	unacknowledgedCount int // producers only
 	isStopped           bool
+
+	// node is that of a per-node task. isHeld means that its disk has had a fault, which loss describes once its producer has recorded that.
+	node   string
+	isHeld bool
+	loss   *spoolLoss
 }
 
 // slot is one sequence number of a sender. Several instances may have computed it; only one version may be accepted.
@@ -70,6 +75,10 @@ type emission struct {
 	hasSpoolCopy bool
 	// slot is nil until the emitting step is fixed.
 	slot *slot
+	// verifiedCopyCount is the most copies that any acceptance has required.
+	verifiedCopyCount int
+	// localSteps holds, by stage, the steps of the per-node tasks that have read the message.
+	localSteps map[int]localStep
 }
 
 // emissionOrder orders the accepted messages of one sender.
@@ -113,8 +122,11 @@ func (f *flow) acknowledge(message Message) {
 	if reader := f.selectReader(message, endpoint.Pipeline, endpoint.Stage); f.senders[reader].keyed != nil {
 		published.slot.accepted = published
 		f.checkKeyedAcknowledgement(reader, message)
+	} else if f.topology.IsPerNode(reader) {
+		published.slot.accepted = published
+		f.acceptDerived(published)
 	} else {
-		f.accept(published)
+		f.accept(published, requiredCopies)
 	}
 	f.senders[message.Sender].unacknowledgedCount--
 	f.release(message.Sender, published.slot)
@@ -147,10 +159,7 @@ func (f *flow) addSlot(versions []*emission) *slot {
 	from.slots = append(from.slots, added)
 
 	endpoint := f.topology.Endpoints[message.Sender]
-	stages := f.topology.ListReaders(endpoint.Pipeline, endpoint.Stage)
-	if endpoint.IsProducer {
-		stages = []int{endpoint.Stage}
-	}
+	stages := f.listReadingStages(endpoint)
 	for _, stage := range stages {
 		reader := f.selectReader(message, endpoint.Pipeline, stage)
 		from.edges[reader] = append(from.edges[reader], added)
@@ -160,11 +169,24 @@ func (f *flow) addSlot(versions []*emission) *slot {
 		from.edges[consumer] = append(from.edges[consumer], added)
 	}
 	added.referenceCount = max(1, len(stages))
+	if from.loss != nil {
+		f.excuseSlots(from)
+	}
 	return added
+}
+
+func (f *flow) listReadingStages(sender Endpoint) []int {
+	if sender.IsProducer {
+		return []int{sender.Stage}
+	}
+	return f.topology.ListReaders(sender.Pipeline, sender.Stage)
 }
 
 func (f *flow) selectReader(message Message, pipeline, stage int) EndpointID {
 	tasks := f.topology.ListTasks(pipeline, stage)
+	if f.topology.IsPerNode(tasks[0]) {
+		return tasks[f.topology.Endpoints[message.Sender].Index]
+	}
 	return tasks[message.KeyHash%uint64(len(tasks))]
 }
 
@@ -198,7 +220,7 @@ func (f *flow) receive(reader EndpointID, message Message) {
 		return // A task receives a published message before it is logged. Its acknowledgement accepts it.
 	}
 	if received.slot != nil || f.fixEmittingStep(received) {
-		f.accept(received)
+		f.accept(received, f.countRequiredCopies(reader))
 	}
 }
 
@@ -215,24 +237,24 @@ func (f *flow) hasConsumed(reader EndpointID, message Message) bool {
 	return version == nil || !f.senders[message.Sender].lastConsumed[reader].isBefore(version.getOrder())
 }
 
-// accept makes version the only valid content of its slot.
-func (f *flow) accept(version *emission) {
+// accept makes version the only valid content of its slot. copyCount nodes must have fsynced it.
+func (f *flow) accept(version *emission, copyCount int) {
 	message := version.message
-	switch previous := version.slot.accepted; previous {
-	case version:
-	case nil:
-		version.slot.accepted = version
-		if !message.IsSampled {
-			return
-		}
-		f.coverage.DurabilitySamples++
-		if len(version.syncedNodes) < requiredCopies {
-			f.report(Durability, "message %d of %v was acknowledged or delivered when only nodes %v had fsynced it",
-				message.Sequence, message.Sender, version.syncedNodes)
-		}
-	default:
+	if previous := version.slot.accepted; previous != nil && previous != version {
 		f.report(Fencing, "readers accepted two versions of message %d of %v, from epochs %d and %d",
 			message.Sequence, message.Sender, previous.message.Epoch, message.Epoch)
+		return
+	}
+	if version.slot.accepted = version; copyCount <= version.verifiedCopyCount {
+		return
+	}
+	if version.verifiedCopyCount = copyCount; !message.IsSampled {
+		return
+	}
+	f.coverage.DurabilitySamples++
+	if len(version.syncedNodes) < copyCount {
+		f.report(Durability, "message %d of %v was acknowledged or delivered when only nodes %v had fsynced it",
+			message.Sequence, message.Sender, version.syncedNodes)
 	}
 }
 
@@ -324,6 +346,9 @@ func (s *sender) measureTail() (stepCount int, hasOutputs bool) {
 func (f *flow) isDrained() bool {
 	for id := range f.senders {
 		from := &f.senders[id]
+		if from.loss != nil {
+			continue // Its readers count the outputs that are not optional.
+		}
 		// Trailing steps without outputs stay tentative, because no reader can accept them.
 		stepCount, hasOutputs := from.measureTail()
 		if from.unacknowledgedCount > 0 || hasOutputs || stepCount < from.queuedInputCount || len(from.edges[consumer]) > 0 {
@@ -338,7 +363,9 @@ func (f *flow) finish() {
 	for id := range f.senders {
 		// An instance may have continued a log that lost entries, as long as no reader has accepted its outputs.
 		history, pipeline := &f.senders[id].history, f.topology.Endpoints[id].Pipeline
-		if f.senders[id].keyed != nil {
+		if f.senders[id].isHeld {
+			continue
+		} else if f.senders[id].keyed != nil {
 			f.fixAllKeyedSteps(EndpointID(id))
 		} else if _, isConnected := history.listStepsTo(history.head); isConnected {
 			f.fixHistory(EndpointID(id), history.head)

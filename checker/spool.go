@@ -104,6 +104,9 @@ func (f *flow) destroySpool(event *SpoolDestroyed) {
 		}
 		f.release(event.Producer, optional)
 	}
+	if f.topology.IsPerNode(event.Producer) {
+		f.excuseOutputs(event.Producer, loss)
+	}
 }
 
 // skipOptionalSlots removes those at the start of an edge that precede sequence.

@@ -19,6 +19,8 @@ type Stage struct {
 	SpoolingProducerCount int
 	// IsKeyed means that the tasks keep their state in entries under the keys of their inputs.
 	IsKeyed bool
+	// IsPerNode means that task N runs on the node of spooling producer N. The stage is not keyed, and has no other producers.
+	IsPerNode bool
 }
 
 // EndpointID is an index into Topology.Endpoints.
@@ -32,6 +34,8 @@ type Endpoint struct {
 	IsProducer bool
 	// IsSpooling means that the producer publishes through a spool.
 	IsSpooling bool
+	// IsCollector means the replicated task of a per-node stage, which forwards the outputs of the others and records no step.
+	IsCollector bool
 }
 
 // Topology numbers the tasks and producers of a run. It is immutable.
@@ -42,8 +46,8 @@ type Topology struct {
 }
 
 type stageLayout struct {
-	tasks, producers []EndpointID
-	readers          []int
+	tasks, replicatedTasks, producers []EndpointID
+	readers                           []int
 }
 
 // NewTopology numbers the endpoints of pipelines. Equal arguments give equal numbers in every process.
@@ -54,6 +58,9 @@ func NewTopology(pipelines []Pipeline) *Topology {
 		for stageIndex, stage := range pipeline.Stages {
 			endpoint := Endpoint{Pipeline: pipelineIndex, Stage: stageIndex}
 			layouts[stageIndex].tasks = topology.addEndpoints(endpoint, stage.Parallelism)
+			if layouts[stageIndex].replicatedTasks = layouts[stageIndex].tasks; stage.IsPerNode {
+				layouts[stageIndex].replicatedTasks = topology.addEndpoints(Endpoint{Pipeline: pipelineIndex, Stage: stageIndex, IsCollector: true}, 1)
+			}
 			endpoint.IsProducer = true
 			layouts[stageIndex].producers = topology.addEndpoints(endpoint, stage.ProducerCount+stage.SpoolingProducerCount)
 			for _, id := range layouts[stageIndex].producers[stage.ProducerCount:] {
@@ -83,21 +90,31 @@ func (t *Topology) IsKeyed(id EndpointID) bool {
 	return !endpoint.IsProducer && t.Pipelines[endpoint.Pipeline].Stages[endpoint.Stage].IsKeyed
 }
 
+// IsPerNode reports whether id belongs to a per-node stage.
+func (t *Topology) IsPerNode(id EndpointID) bool {
+	return t.Pipelines[t.Endpoints[id].Pipeline].Stages[t.Endpoints[id].Stage].IsPerNode
+}
+
+// ListReplicatedTasks is ListTasks, but returns the collector of a per-node stage.
+func (t *Topology) ListReplicatedTasks(pipeline, stage int) []EndpointID {
+	return t.layouts[pipeline][stage].replicatedTasks
+}
+
 // ListTasks returns the tasks of a stage, by partition.
 func (t *Topology) ListTasks(pipeline, stage int) []EndpointID {
 	return t.layouts[pipeline][stage].tasks
 }
 
-// ListPipelineTasks returns the tasks of all stages of a pipeline.
+// ListPipelineTasks returns the replicated tasks of all stages of a pipeline.
 func (t *Topology) ListPipelineTasks(pipeline int) []EndpointID {
 	var tasks []EndpointID
 	for _, layout := range t.layouts[pipeline] {
-		tasks = append(tasks, layout.tasks...)
+		tasks = append(tasks, layout.replicatedTasks...)
 	}
 	return tasks
 }
 
-// ListAllTasks returns the tasks of all pipelines.
+// ListAllTasks returns the replicated tasks of all pipelines.
 func (t *Topology) ListAllTasks() []EndpointID {
 	var tasks []EndpointID
 	for pipeline := range t.Pipelines {
@@ -135,6 +152,8 @@ func (t *Topology) FormatEndpoint(id EndpointID) string {
 	prefix := ""
 	if endpoint.IsProducer {
 		prefix = "producer-"
+	} else if endpoint.IsCollector {
+		prefix = "collector-"
 	}
 	return fmt.Sprintf("%s/%s/%s%d", pipeline.Name, pipeline.Stages[endpoint.Stage].Name, prefix, endpoint.Index)
 }

@@ -76,6 +76,7 @@ bug, named by its id where it has one. [Open leads](open-leads.md) are suspicion
 - [Keyed state](decisions/keyed-state.md)
 - [Large steps](decisions/large-steps.md)
 - [Live changes](decisions/live-changes.md)
+- [Per-node stages](decisions/per-node-stages.md)
 - [Producer runs and pipeline ids](decisions/producer-runs.md)
 - [Replay across updates](decisions/replay-across-updates.md)
 - [Replays that reach another state](decisions/replay-verification.md)

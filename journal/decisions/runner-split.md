@@ -59,4 +59,4 @@ the Python SDK had also measured each result twice. Both columns include unrelat
 | A source connector | An `Operator` that is `ReadyWithoutInput`, as the forwarding one is for state. `Outcome.Append` can confirm after the commit. |
 | `ttl`, or the reassembly of chunks | An `Operator` that wraps another: it completes some steps itself, and passes on the rest. |
 | Watermarks | A control input in `Machine.consumeControl`, beside end markers. Timers of event time need a second queue in the selector. |
-| A per-node stage | Other implementations of the `Log` interfaces. `ownedTask` and `standby` still name `replog` itself. |
+| A per-node stage | Other implementations of the `Log` interfaces. [`nodetask`](per-node-stages.md) connects the same parts to them. |

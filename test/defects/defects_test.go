@@ -51,7 +51,7 @@ func (d defect) writeOverlay(t *testing.T) (overlayPath string) {
 }
 
 func TestCatalogMatchesTheSource(t *testing.T) {
-	for _, planted := range slices.Concat(catalog, connectorCatalog, takeoverCatalog) {
+	for _, planted := range slices.Concat(catalog, connectorCatalog, takeoverCatalog, perNodeCatalog) {
 		t.Run(planted.name, func(t *testing.T) {
 			planted.mutateSource(t)
 			testFiles, err := filepath.Glob(filepath.Join(repositoryRoot, planted.check.directory, "*_test.go"))
@@ -67,7 +67,7 @@ func TestEveryDefectIsCaught(t *testing.T) {
 	if !*isPlanting {
 		t.Skip("run `make defects`")
 	}
-	for _, planted := range slices.Concat(catalog, connectorCatalog, takeoverCatalog) {
+	for _, planted := range slices.Concat(catalog, connectorCatalog, takeoverCatalog, perNodeCatalog) {
 		t.Run(planted.name, func(t *testing.T) {
 			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", planted.writeOverlay(t),
 				"-run", "^"+planted.check.testName+"$", "./"+planted.check.directory)

@@ -15,7 +15,7 @@ func collectSpools(samples *sampleList, service *spool.Service) {
 	samples.addCounter("furrow_spool_refused_messages_total", "Messages that were refused with SPOOL_FULL.", usage.RefusedCount, nil)
 
 	var messageCount uint64
-	stateCounts := map[string]float64{spool.StateEmpty: 0, spool.StateUploading: 0, spool.StateWaiting: 0, spool.StateHeld: 0, spool.StateLoss: 0}
+	stateCounts := map[string]float64{spool.StateEmpty: 0, spool.StateUploading: 0, spool.StateProcessing: 0, spool.StateWaiting: 0, spool.StateHeld: 0, spool.StateLoss: 0}
 	for _, status := range service.ListStatuses() {
 		messageCount += status.GetMessageCount()
 		stateCounts[status.GetState()]++

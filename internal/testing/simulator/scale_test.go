@@ -21,7 +21,7 @@ import (
 	"furrow.example/furrow/internal/testing/simulator"
 )
 
-var scaleNodeCount = flag.Int("nodes", 600, "the cluster size of the benchmarks of this file")
+var scaleNodeCount = flag.Int("nodes", 600, "the cluster size of the benchmarks")
 
 // BenchmarkMembershipTraffic measures what an idle cluster sends while each node restarts every 20 minutes and fades
 // once a minute. It counts payloads and 60 bytes of headers for each message.

@@ -99,8 +99,9 @@ func TestSpoolUnderRandomFaults(t *testing.T) {
 
 func TestPerNodeStagesUnderRandomFaults(t *testing.T) {
 	t.Parallel()
-	totals, seedCount := runTrials(t, simulator.RunPerNodeTrial)
-	if seedCount >= defaultSeedCount {
+	const defaultCount = 40
+	totals, seedCount := runTrialsWithDefault(t, defaultCount, simulator.RunPerNodeTrial)
+	if seedCount >= defaultCount {
 		for _, name := range []string{
 			"results", "dead letters", "local results", "checked acknowledgement", "drones with a report", "drones with held outputs", "refused by a full spool",
 			"operator: update", "operator: rescale", "operator: discard", "retired code launched", "entries handed over", "fault: stale disk", "fault: power loss",

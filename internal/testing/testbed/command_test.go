@@ -134,6 +134,18 @@ func TestSpoolsSurviveRebootsAndReportLostDisks(t *testing.T) {
 	require.Greater(t, result.Messages.Spooled, result.Messages.Acknowledged)
 }
 
+func TestPerNodeStagesSurviveRebootsAndHoldTheirOutputsAfterLostDisks(t *testing.T) {
+	skipIfShort(t)
+	result := runScenario(t, "testdata/per_node.yaml")
+	var pipelinesWithLosses []string
+	for _, excess := range result.BeyondPromises {
+		require.NotEmpty(t, excess.Error)
+		pipelinesWithLosses = append(pipelinesWithLosses, excess.Pipeline)
+	}
+	require.Equal(t, []string{"stale-0", "empty-0"}, pipelinesWithLosses)
+	require.Positive(t, result.Checked.ReplayedSteps)
+}
+
 func TestInvalidArgumentsAreErrors(t *testing.T) {
 	for expected, arguments := range map[string][]string{
 		"no such file":       {"run", "missing.yaml"},

@@ -14,6 +14,9 @@ func (f *fleet) placeProducers() {
 		if class := f.plan.Pipelines[endpoint.Pipeline].Template.ProducerClass; endpoint.IsSpooling {
 			candidates := f.listNodes(func(n *node) bool { return n.class.Class == class })
 			host := candidates[placedCounts[class]%len(candidates)]
+			if f.plan.Topology.IsPerNode(checker.EndpointID(id)) {
+				host = candidates[endpoint.Index]
+			}
 			host.producers = append(host.producers, checker.EndpointID(id))
 			placedCounts[class]++
 		}

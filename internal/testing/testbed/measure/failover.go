@@ -133,6 +133,9 @@ func (t *failoverTracker) observeLoss(lost *loss, probedTasks []checker.Endpoint
 		t.lossCount++
 	}
 	for _, id := range t.tasks.ListOwnedBy(lost.node) {
+		if !t.isMeasurable(id) {
+			continue
+		}
 		if earlier := t.findOutage(id, t.tasks.Get(id).Epoch); earlier != nil {
 			if !earlier.isResumed() {
 				continue // The task has not run since the earlier loss, whose sample continues.
@@ -144,6 +147,11 @@ func (t *failoverTracker) observeLoss(lost *loss, probedTasks []checker.Endpoint
 			t.publishProbe(id)
 		}
 	}
+}
+
+// isMeasurable is false after a per-node stage, where a probe would wait in the spool of an absent node.
+func (t *failoverTracker) isMeasurable(id checker.EndpointID) bool {
+	return !t.plan.Pipelines[t.getPipeline(id)].Template.HasPerNodeStage()
 }
 
 func (t *failoverTracker) markStandbyLost(id checker.EndpointID) {
@@ -193,7 +201,7 @@ func (t *failoverTracker) observeMove(id checker.EndpointID) {
 		}
 		t.replaceConsumedProbe(open)
 	}
-	if lost := t.losses[owner]; lost != nil && len(t.outages[id]) == 0 {
+	if lost := t.losses[owner]; lost != nil && len(t.outages[id]) == 0 && t.isMeasurable(id) {
 		t.openOutage(id, lost) // A running task was moved to a node whose loss had not been detected yet.
 		t.publishProbe(id)
 	}

@@ -94,6 +94,11 @@ type Pipeline struct {
 	Stages        []Stage    `yaml:"stages"`
 }
 
+// HasPerNodeStage reports whether a stage has PerNode.
+func (p *Pipeline) HasPerNodeStage() bool {
+	return slices.ContainsFunc(p.Stages, func(stage Stage) bool { return stage.PerNode })
+}
+
 // Keys is a Zipf distribution over Count message keys.
 type Keys struct {
 	Count int     `yaml:"count"`
@@ -101,12 +106,13 @@ type Keys struct {
 }
 
 // Stage describes the cost and the fan-out of a stage. An OutputSize of zero means the size of the input.
-// With a StateEntrySize, the stage has keyed state.
+// With a StateEntrySize, the stage has keyed state. With PerNode, it runs on each node of the pipeline's ProducerClass.
 type Stage struct {
 	Name             string        `yaml:"name"`
 	Inputs           []string      `yaml:"inputs"`
 	Class            string        `yaml:"class"`
 	Parallelism      int           `yaml:"parallelism"`
+	PerNode          bool          `yaml:"per_node"`
 	StateSize        Size          `yaml:"state_size"`
 	StateEntrySize   Size          `yaml:"state_entry_size"`
 	CPUTime          time.Duration `yaml:"cpu_time"`

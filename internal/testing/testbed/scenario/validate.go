@@ -112,6 +112,10 @@ func (v *validator) validatePipeline(path string, pipeline Pipeline) {
 		v.require(stage.Parallelism > 0, "%s.parallelism %d must be positive", path, stage.Parallelism)
 		v.require(stage.StateEntrySize == 0 || MinStateEntrySize <= stage.StateEntrySize && stage.StateEntrySize <= task.MaxEntryBytes,
 			"%s.state_entry_size %d is outside [%d, %d]", path, stage.StateEntrySize, MinStateEntrySize, task.MaxEntryBytes)
+		v.require(!stage.PerNode || pipeline.Producers == v.classSizes[pipeline.ProducerClass] && stage.Class == "",
+			"%s.per_node needs a producer_class with %d nodes, one for each producer, and no class", path, pipeline.Producers)
+		v.require(!stage.PerNode || v.scenario.JoinMix[NewNode] == 0, "%s.per_node cannot be combined with %s", path, NewNode)
+		v.require(stage.StateEntrySize == 0 || !pipeline.HasPerNodeStage(), "%s.state_entry_size cannot be combined with per_node", path)
 		v.require(stage.CPUTime >= 0, "%s.cpu_time %v is negative", path, stage.CPUTime)
 		v.require(stage.StartupTime >= 0, "%s.startup_time %v is negative", path, stage.StartupTime)
 		v.require(isFiniteNonNegative(*stage.OutputsPerInput), "%s.outputs_per_input %v is out of range",

@@ -7,6 +7,8 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -60,7 +62,11 @@ func newStageTask(config task.Config, recorder Recorder) (task.Task, error) {
 	if err := json.Unmarshal([]byte(config.Settings[behaviorSetting]), &t.behavior); err != nil {
 		return nil, fmt.Errorf("decode setting %s: %w", behaviorSetting, err)
 	}
-	t.id = t.behavior.FirstTask + checker.EndpointID(config.Partition)
+	index := config.Partition
+	if config.Node != "" { // The name ends with the node's index in its class.
+		index, _ = strconv.Atoi(config.Node[strings.LastIndex(config.Node, "-")+1:])
+	}
+	t.id = t.behavior.FirstTask + checker.EndpointID(index)
 	time.Sleep(t.behavior.StartupTime)
 	if t.behavior.Keyed != (KeyedLayout{}) {
 		return task.KeyedFunc(t.processKeyed), nil

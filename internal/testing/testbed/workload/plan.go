@@ -69,7 +69,7 @@ func NewPlan(templates []scenario.Pipeline, seed uint64) *Plan {
 func convertStages(template *scenario.Pipeline) []checker.Stage {
 	stages := make([]checker.Stage, len(template.Stages))
 	for index, stage := range template.Stages {
-		stages[index] = checker.Stage{Name: stage.Name, Parallelism: stage.Parallelism, IsKeyed: stage.StateEntrySize > 0}
+		stages[index] = checker.Stage{Name: stage.Name, Parallelism: stage.Parallelism, IsKeyed: stage.StateEntrySize > 0, IsPerNode: stage.PerNode}
 		for _, input := range stage.Inputs {
 			stages[index].Inputs = append(stages[index].Inputs, findStage(template, input))
 		}
@@ -77,6 +77,9 @@ func convertStages(template *scenario.Pipeline) []checker.Stage {
 			stages[index].ProducerCount = template.Producers
 		} else if len(stage.Inputs) == 0 { // Probes and the fill must not wait in a spool, so they have a producer of their own.
 			stages[index].ProducerCount, stages[index].SpoolingProducerCount = 1, template.Producers
+		}
+		if stage.PerNode {
+			stages[index].Parallelism, stages[index].ProducerCount = template.Producers, 0
 		}
 	}
 	return stages
@@ -86,13 +89,13 @@ func findStage(template *scenario.Pipeline, name string) int {
 	return slices.IndexFunc(template.Stages, func(stage scenario.Stage) bool { return stage.Name == name })
 }
 
-// FindTask returns the id of a partition, or false if its pipeline is not part of the plan.
+// FindTask returns the id of a partition or of a collector, or false if its pipeline is not part of the plan.
 func (p *Plan) FindTask(pipelineName string, stage, partition int) (checker.EndpointID, bool) {
 	index, found := p.indexes[pipelineName]
 	if !found {
 		return 0, false
 	}
-	return p.Topology.ListTasks(index, stage)[partition], true
+	return p.Topology.ListReplicatedTasks(index, stage)[partition], true
 }
 
 // GetStage returns the definition of the stage of a task.
@@ -121,6 +124,9 @@ func (p *Pipeline) BuildSpec() *furrowv1.PipelineSpec {
 		}
 		if stage.Class != "" {
 			stageSpec.Constraints = map[string]string{ClassLabel: stage.Class}
+		}
+		if stage.PerNode {
+			stageSpec.Placement, stageSpec.Constraints = furrowv1.Placement_PLACEMENT_PER_NODE, map[string]string{ClassLabel: p.Template.ProducerClass}
 		}
 		spec.Stages = append(spec.Stages, stageSpec)
 	}
