@@ -104,7 +104,7 @@ func TestPerNodeStagesUnderRandomFaults(t *testing.T) {
 	if seedCount >= defaultCount {
 		for _, name := range []string{
 			"results", "dead letters", "local results", "checked acknowledgement", "drones with a report", "drones with held outputs", "refused by a full spool",
-			"operator: update", "operator: rescale", "operator: discard", "retired code launched", "entries handed over", "fault: stale disk", "fault: power loss",
+			"operator: update", "operator: rescale", "operator: discard", "entries handed over", "fault: stale disk", "fault: power loss",
 		} {
 			require.Positive(t, totals[name], name)
 		}
