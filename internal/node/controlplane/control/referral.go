@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -73,11 +74,11 @@ func (r *referrer) chooseReferral() string {
 	hasChild := slices.ContainsFunc(r.pollers, func(known poller) bool { return known.isChild })
 	var addresses []string
 	for _, known := range r.pollers {
-		if known.isChild == hasChild {
+		if known.isChild == hasChild && known.address != "" {
 			addresses = append(addresses, known.address)
 		}
 	}
-	return r.rotation.takeNext(addresses, 1)[0]
+	return cmp.Or(r.rotation.takeNext(addresses, 1)...)
 }
 
 // pendingReferral is the referral that a node has last polled, at pollTick. No referral has replied since silenceTick.

@@ -220,3 +220,21 @@ func TestConcurrentSubmissionsOverlapTheirRoundTrips(t *testing.T) {
 	require.Less(t, latencies[0], 4*roundTime)
 	require.Less(t, latencies[49], 3*roundTime)
 }
+
+func TestSubmissionOfABurstIsRefusedSoonAfterTheQuorumIsLost(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 6, 5)
+	outcomes := map[time.Duration]*outcome{}
+	lossTime := c.Now() + time.Second
+	c.After(time.Second, func() { c.crashNodes("n0", "n1", "n2") })
+	for id := range uint64(100) {
+		outcomes[c.Now()-lossTime] = c.startSubmit("n5", id+1, newCreation(ident.PipelineID(id+1)))
+		c.RunFor(20 * time.Millisecond)
+	}
+	c.RunFor(2 * requestTimeout)
+	for delay, result := range outcomes {
+		if delay >= 150*time.Millisecond {
+			require.Equal(t, errcode.NoQuorum, errcode.Of(result.err), "%v after the loss", delay)
+		}
+	}
+}

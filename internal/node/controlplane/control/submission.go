@@ -13,24 +13,18 @@ const (
 	requiredCopyCount = 3
 	// maxCopyCandidates is how many members besides the voters are asked to.
 	maxCopyCandidates = 5
-	// maxQuorumProofAge bounds how long a check of the quorum admits other submissions.
-	maxQuorumProofAge = 100 * time.Millisecond
 )
 
-// checkSubmission probes the voters before it sends c, so that it can refuse c without a quorum. A check that has ended within
-// the last round trip is as recent as the replies to a new one would be. Concurrent submissions therefore do not wait, and only renew it.
+// checkSubmission probes the voters before it sends c, so that it can refuse c without a quorum.
 func (r *requester) checkSubmission(c *call, timeout time.Duration) {
-	if r.env.Clock.Now() < r.quorumProofEnd {
+	r.burst.recordSubmissions(r.calls)
+	if r.burst.hasQuorumProof() {
 		r.sendSubmission(c)
+		return
 	}
 	nodeCount := max(len(r.listMembers(requiredCopyCount)), len(r.group.Config().Voters))
 	r.group.CountResponders(min(nodeCount, requiredCopyCount), timeout, func(responderCount int, hasQuorum bool) {
-		if hasQuorum && responderCount >= requiredCopyCount {
-			r.quorumProofEnd = r.env.Clock.Now() + min(r.env.Network.RoundTripTime(""), maxQuorumProofAge)
-		}
-		if c.phase == phaseChecking {
-			r.admitSubmission(c, responderCount, hasQuorum, timeout)
-		}
+		r.admitSubmission(c, responderCount, hasQuorum, timeout)
 	})
 }
 
