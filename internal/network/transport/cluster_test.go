@@ -45,6 +45,7 @@ type testCluster struct {
 	// listen opens the socket of a node. It may ignore port.
 	listen     func(link *radio.Radio, port uint16) net.PacketConn
 	startCount uint64
+	isVirtual  bool
 	// sequencer, if set, replaces the event loops and the handshakes.
 	sequencer *sequencer
 }
@@ -70,7 +71,11 @@ func (c *testCluster) useLoopback() *testCluster {
 
 // runInVirtualTime runs test in a synctest bubble, where time.Sleep is exact and takes no real time.
 func runInVirtualTime(t *testing.T, conditions radio.Conditions, test func(t *testing.T, cluster *testCluster)) {
-	virtualtime.RunTest(t, func(t *testing.T) { test(t, newTestCluster(t, conditions)) })
+	virtualtime.RunTest(t, func(t *testing.T) {
+		cluster := newTestCluster(t, conditions)
+		cluster.isVirtual = true
+		test(t, cluster)
+	})
 }
 
 // receipt describes one received message. Tests use the class as the service, so that the receiver learns it.
@@ -125,7 +130,7 @@ func (c *testCluster) startProcess(credentials *pki.Credentials, port uint16) *t
 	if c.sequencer != nil {
 		c.sequencer.attachNode(n, socket)
 	} else {
-		stopLoop = n.startLoop(c.t, socket)
+		stopLoop = n.startLoop(c.t, socket, c.isVirtual)
 	}
 	n.stop = sync.OnceFunc(func() {
 		stopLoop()
@@ -135,9 +140,9 @@ func (c *testCluster) startProcess(credentials *pki.Credentials, port uint16) *t
 	return n
 }
 
-func (n *testNode) startLoop(t testing.TB, socket udpbatch.Socket) (stop func()) {
+func (n *testNode) startLoop(t testing.TB, socket udpbatch.Socket, isVirtual bool) (stop func()) {
 	loop := eventloop.New(time.Now)
-	if _, isReal := n.socket.(*net.UDPConn); isReal {
+	if !isVirtual {
 		var err error
 		loop, err = eventloop.Open(time.Now)
 		require.NoError(t, err)

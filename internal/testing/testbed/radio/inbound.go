@@ -27,6 +27,8 @@ type inboundPath struct {
 	queued       []*packet // in the downlink queue, earliest first
 	timer        *time.Timer
 	wakeTime     time.Duration
+	// setLoopTimer, if set, replaces timer.
+	setLoopTimer func(delay time.Duration)
 }
 
 // The methods in this file, except handleTimer, need the radio's mutex.
@@ -159,7 +161,9 @@ func (r *Radio) scheduleWakeup(now time.Duration) {
 		return
 	}
 	path.wakeTime = wakeTime
-	if path.timer == nil {
+	if path.setLoopTimer != nil {
+		path.setLoopTimer(wakeTime - now)
+	} else if path.timer == nil {
 		path.timer = time.AfterFunc(wakeTime-now, r.handleTimer)
 	} else {
 		path.timer.Reset(wakeTime - now)
@@ -181,4 +185,12 @@ func (r *Radio) handleTimer() {
 		}
 	}
 	r.deliverDuePackets(now)
+}
+
+// replaceTimer takes the mutex. With a nil setLoopTimer, the radio returns to a timer of the runtime.
+func (r *Radio) replaceTimer(setLoopTimer func(delay time.Duration)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.inbound.setLoopTimer, r.inbound.wakeTime = setLoopTimer, never
+	r.scheduleWakeup(r.now())
 }

@@ -29,7 +29,38 @@ func (r *Radio) ListenPacket(address string) (net.PacketConn, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen on %s: %w", address, errors.Join(err, conn.Close()))
 	}
-	return r.addPort(socket, socket.poll), nil
+	return &loopPort{port: r.addPort(socket, socket.poll)}, nil
+}
+
+// loopPort lets the event loop that reads it run the radio, by a timerfd. A packet then wakes the loop once, as it does on a
+// real socket. A timer of the runtime would also wake the runtime's monitor thread.
+type loopPort struct {
+	*port
+	timer *os.File
+}
+
+func (p *loopPort) StartReading(loop udpbatch.Loop, handle func([]udpbatch.Packet)) error {
+	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)
+	if err != nil {
+		return os.NewSyscallError("timerfd_create", err)
+	}
+	p.timer = os.NewFile(uintptr(descriptor), "timerfd")
+	if err := loop.WatchDescriptor(descriptor, p.radio.handleTimer); err != nil {
+		return err
+	}
+	p.radio.replaceTimer(func(delay time.Duration) {
+		// It fails only for invalid arguments.
+		_ = unix.TimerfdSettime(descriptor, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(1, delay)))}, nil)
+	})
+	return p.port.StartReading(loop, handle)
+}
+
+func (p *loopPort) Close() (err error) {
+	if p.timer != nil {
+		p.radio.replaceTimer(nil)
+		err = p.timer.Close()
+	}
+	return errors.Join(err, p.port.Close())
 }
 
 // polledSocket is a non-blocking UDP socket. It uses raw system calls, which do not wake the runtime's monitor thread.
