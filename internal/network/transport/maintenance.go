@@ -27,24 +27,30 @@ func (t *Transport) maintainPeers() {
 	t.loop.AfterFunc(maintenanceInterval, t.maintainPeers)
 	now := t.now()
 	t.orderedPeers = slices.DeleteFunc(t.orderedPeers, func(p *peer) bool { return p.deleteIfExpired(now) })
-	var recentRTTs []time.Duration
+	var recentRTTs, minRTTs []time.Duration
 	var leastRecent *peer
 	for _, p := range t.orderedPeers {
 		p.maintainSession(now)
 		if p.smoothedRTT > 0 && now.Sub(p.lastHeardTime) < 2*maintenanceInterval {
-			recentRTTs = append(recentRTTs, p.smoothedRTT)
+			recentRTTs, minRTTs = append(recentRTTs, p.smoothedRTT), append(minRTTs, p.path.GetMinRTT())
 		}
 		if len(p.sessions) > 0 && (leastRecent == nil || p.lastHeardTime.Before(leastRecent.lastHeardTime)) {
 			leastRecent = p
 		}
 	}
 	if len(recentRTTs) > 0 {
-		slices.Sort(recentRTTs)
-		t.typicalRTT = recentRTTs[len(recentRTTs)/2]
+		t.typicalRTT = findMedian(recentRTTs)
+		t.loop.SetRoundTripTime(findMedian(minRTTs)) // A delay of events must not justify itself.
 	}
 	if len(t.sessions) > maxSessionCount {
 		leastRecent.removeSessions(func(*session) bool { return true })
 	}
+}
+
+// findMedian sorts values.
+func findMedian(values []time.Duration) time.Duration {
+	slices.Sort(values)
+	return values[len(values)/2]
 }
 
 func (p *peer) maintainSession(now time.Time) {

@@ -137,6 +137,8 @@ type sequencedLoop struct {
 
 func (l sequencedLoop) Now() time.Duration              { return time.Since(l.origin) }
 func (sequencedLoop) WallTime() time.Time               { return time.Now() }
+func (sequencedLoop) SetRoundTripTime(time.Duration)    {}
+func (sequencedLoop) SuspendTick()                      {}
 func (sequencedLoop) ShouldYield() bool                 { return false }
 func (sequencedLoop) WatchDescriptor(int, func()) error { return errors.ErrUnsupported }
 func (l sequencedLoop) Post(event func()) {

@@ -33,9 +33,12 @@ type Loop struct {
 	poller   poller
 	timers   timerqueue.Queue
 	stopped  chan struct{}
+
+	moderation moderation
+	isTicking  bool
 	// spareEvents is the array of the last batch, which the next one reuses.
-	spareEvents, idleCallbacks    []func()
-	batchStartTime, armedDeadline time.Duration
+	spareEvents, idleCallbacks              []func()
+	batchStartTime, idleTime, armedDeadline time.Duration
 
 	mutex  sync.Mutex
 	posted []func()
@@ -77,8 +80,8 @@ func (l *Loop) AfterFunc(delay time.Duration, callback func()) platform.Timer {
 }
 
 // WatchDescriptor runs onReadable on the loop whenever descriptor has new input, until it is closed. It is edge-triggered,
-// so onReadable must consume all input or post an event that does. It must be called on the loop, or before Run. It
-// returns errors.ErrUnsupported unless the loop comes from Open on Linux.
+// so onReadable must consume all input or post an event that does. It may also run without input. WatchDescriptor must be
+// called on the loop, or before Run. It returns errors.ErrUnsupported unless the loop comes from Open on Linux.
 func (l *Loop) WatchDescriptor(descriptor int, onReadable func()) error {
 	return l.poller.watchDescriptor(descriptor, onReadable)
 }
@@ -126,8 +129,10 @@ func (l *Loop) Run(ctx context.Context) {
 	defer close(l.stopped)
 	defer context.AfterFunc(ctx, func() { l.Post(func() {}) })()
 	l.poller.run(func() (isDone bool) {
-		for now := l.finishWait(); ctx.Err() == nil; now = l.Now() {
+		startTime, isPosted := l.finishWait()
+		for now := startTime; ctx.Err() == nil; now = l.Now() {
 			if l.runBatch(now) && l.prepareWait() {
+				l.moderation.recordWork(startTime, l.idleTime, isPosted)
 				return ctx.Err() != nil
 			}
 		}
@@ -186,7 +191,13 @@ func (l *Loop) prepareWait() bool {
 	if deadline <= now || len(l.idleCallbacks) > 0 {
 		return false
 	}
-	if deadline = min(deadline, now+maxWaitTime); deadline != l.armedDeadline {
+	l.idleTime = now
+	deadline, isTicking := l.moderation.computeWakeupTime(now, deadline)
+	if isTicking != l.isTicking {
+		l.isTicking = isTicking
+		l.poller.setMasked(isTicking)
+	}
+	if deadline != l.armedDeadline {
 		l.armedDeadline = deadline
 		l.poller.setTimer(deadline - now)
 	}
@@ -198,12 +209,14 @@ func (l *Loop) prepareWait() bool {
 	return l.isWaiting
 }
 
-func (l *Loop) finishWait() (now time.Duration) {
+// finishWait reports whether Post has ended the wait.
+func (l *Loop) finishWait() (now time.Duration, isPosted bool) {
 	now = l.Now()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	isPosted = !l.isWaiting
 	l.isWaiting, l.waitDeadline, l.maxWakeupDelay = false, noDeadline, max(l.maxWakeupDelay, now-l.waitDeadline)
-	return now
+	return now, isPosted
 }
 
 // TakeWakeupDelay returns the longest time since the last call for which an idle loop with an expired timer has waited for

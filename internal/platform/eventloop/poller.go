@@ -15,6 +15,8 @@ type poller interface {
 	watchDescriptor(descriptor int, onReadable func()) error
 	// handleDescriptors runs the handlers of the descriptors with new input. It never blocks.
 	handleDescriptors()
+	// setMasked stops or resumes the wakeups by descriptors. While they are masked, handleDescriptors runs all handlers.
+	setMasked(isMasked bool)
 	close() error
 }
 
@@ -45,4 +47,5 @@ func (p *channelPoller) setTimer(delay time.Duration) { p.timer.Reset(delay) }
 
 func (*channelPoller) watchDescriptor(int, func()) error { return errors.ErrUnsupported }
 func (*channelPoller) handleDescriptors()                {}
+func (*channelPoller) setMasked(bool)                    {}
 func (*channelPoller) close() error                      { return nil }

@@ -18,9 +18,18 @@ import (
 type epollPoller struct {
 	file                             *os.File
 	epollDescriptor, timerDescriptor int
-	handlers                         map[int32]func()
+	watches                          []watch
+	isMasked                         bool
 	events                           [16]unix.EpollEvent
 }
+
+type watch struct {
+	descriptor int
+	onReadable func()
+}
+
+// timerIndex takes the place of an index of epollPoller.watches.
+const timerIndex = -1
 
 func openSystemPoller() (poller, error) {
 	epollDescriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
@@ -28,11 +37,11 @@ func openSystemPoller() (poller, error) {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
 	err = unix.SetNonblock(epollDescriptor, true) // The runtime polls only such files.
-	p := &epollPoller{file: os.NewFile(uintptr(epollDescriptor), "epoll"), epollDescriptor: epollDescriptor, handlers: map[int32]func(){}}
+	p := &epollPoller{file: os.NewFile(uintptr(epollDescriptor), "epoll"), epollDescriptor: epollDescriptor}
 	var timerErr error
 	p.timerDescriptor, timerErr = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err = errors.Join(err, timerErr, p.file.SetReadDeadline(time.Time{})); err == nil {
-		err = p.watchDescriptor(p.timerDescriptor, func() {})
+		err = p.controlDescriptor(unix.EPOLL_CTL_ADD, p.timerDescriptor, timerIndex, true)
 	}
 	if err != nil {
 		_ = p.close()
@@ -58,12 +67,35 @@ func (p *epollPoller) setTimer(delay time.Duration) {
 }
 
 func (p *epollPoller) watchDescriptor(descriptor int, onReadable func()) error {
-	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(descriptor)}
-	p.handlers[event.Fd] = onReadable
-	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.epollDescriptor, unix.EPOLL_CTL_ADD, descriptor, &event))
+	if err := p.controlDescriptor(unix.EPOLL_CTL_ADD, descriptor, len(p.watches), !p.isMasked); err != nil {
+		return err
+	}
+	p.watches = append(p.watches, watch{descriptor, onReadable})
+	return nil
+}
+
+func (p *epollPoller) controlDescriptor(operation, descriptor, index int, isEnabled bool) error {
+	event := unix.EpollEvent{Events: unix.EPOLLET, Fd: int32(index)}
+	if isEnabled {
+		event.Events |= unix.EPOLLIN
+	}
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.epollDescriptor, operation, descriptor, &event))
+}
+
+func (p *epollPoller) setMasked(isMasked bool) {
+	p.isMasked = isMasked
+	for index, w := range p.watches {
+		_ = p.controlDescriptor(unix.EPOLL_CTL_MOD, w.descriptor, index, !isMasked) // It fails only for a closed descriptor.
+	}
 }
 
 func (p *epollPoller) handleDescriptors() {
+	if p.isMasked {
+		for _, w := range p.watches {
+			w.onReadable()
+		}
+		return
+	}
 	for count := uintptr(len(p.events)); count == uintptr(len(p.events)); {
 		var errno unix.Errno
 		count, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epollDescriptor), uintptr(unsafe.Pointer(&p.events)), count, 0, 0, 0)
@@ -71,7 +103,9 @@ func (p *epollPoller) handleDescriptors() {
 			panic(os.NewSyscallError("epoll_pwait", errno))
 		}
 		for index := range count {
-			p.handlers[p.events[index].Fd]()
+			if watchIndex := p.events[index].Fd; watchIndex != timerIndex {
+				p.watches[watchIndex].onReadable()
+			}
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -34,6 +35,29 @@ func TestEachInputOfADescriptorRunsItsHandler(t *testing.T) {
 		case <-time.After(time.Minute):
 			t.Fatalf("input %d was not handled", index)
 		}
+	}
+}
+
+func TestInputIsHandledOnEachTickAndAfterTheLast(t *testing.T) {
+	var hasInput atomic.Bool
+	loop, handled := openLoop(t), make(chan bool)
+	signal := watchEventDescriptor(t, loop, func() {
+		if hasInput.Swap(false) {
+			handled <- loop.isTicking
+		}
+	})
+	loop.SetRoundTripTime(time.Second)
+	loop.moderation.tickEndTime = time.Hour
+	startLoop(t, loop)
+	for _, isTicking := range []bool{true, false} {
+		for matchCount := 0; matchCount < 3; {
+			hasInput.Store(true)
+			signal()
+			if <-handled == isTicking {
+				matchCount++
+			}
+		}
+		require.NoError(t, loop.Call(t.Context(), func() { loop.moderation.tickEndTime = 0 }))
 	}
 }
 

@@ -97,6 +97,11 @@ func (p *process) ShouldYield() bool {
 	return p.hasEnded || p.isPaused || p.processor.measureBacklog() >= eventloop.YieldTime
 }
 
+// A simulated wakeup costs nothing, so the loop has neither timer slack nor a tick.
+
+func (*process) SetRoundTripTime(time.Duration) {}
+func (*process) SuspendTick()                   {}
+
 // processTimer can be stopped even after it has expired into the held events.
 type processTimer struct {
 	event    platform.Timer
