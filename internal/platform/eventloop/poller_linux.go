@@ -18,9 +18,11 @@ import (
 type epollPoller struct {
 	file                             *os.File
 	epollDescriptor, timerDescriptor int
-	watches                          []watch
-	isMasked                         bool
-	events                           [16]unix.EpollEvent
+	// openTime is a deadline that has passed.
+	openTime time.Time
+	watches  []watch
+	isMasked bool
+	events   [16]unix.EpollEvent
 }
 
 type watch struct {
@@ -37,7 +39,7 @@ func openSystemPoller() (poller, error) {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
 	err = unix.SetNonblock(epollDescriptor, true) // The runtime polls only such files.
-	p := &epollPoller{file: os.NewFile(uintptr(epollDescriptor), "epoll"), epollDescriptor: epollDescriptor}
+	p := &epollPoller{file: os.NewFile(uintptr(epollDescriptor), "epoll"), epollDescriptor: epollDescriptor, openTime: time.Now()}
 	var timerErr error
 	p.timerDescriptor, timerErr = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err = errors.Join(err, timerErr, p.file.SetReadDeadline(time.Time{})); err == nil {
@@ -59,7 +61,7 @@ func (p *epollPoller) run(work func() bool) {
 }
 
 // wake makes the waiting goroutine runnable without a system call. It fails only after close.
-func (p *epollPoller) wake() { _ = p.file.SetReadDeadline(time.Unix(1, 0)) }
+func (p *epollPoller) wake() { _ = p.file.SetReadDeadline(p.openTime) }
 
 func (p *epollPoller) setTimer(delay time.Duration) {
 	// It fails only for invalid arguments.

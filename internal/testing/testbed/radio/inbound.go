@@ -161,11 +161,12 @@ func (r *Radio) scheduleWakeup(now time.Duration) {
 		return
 	}
 	path.wakeTime = wakeTime
-	if path.setLoopTimer != nil {
+	switch {
+	case path.setLoopTimer != nil:
 		path.setLoopTimer(wakeTime - now)
-	} else if path.timer == nil {
+	case path.timer == nil:
 		path.timer = time.AfterFunc(wakeTime-now, r.handleTimer)
-	} else {
+	default:
 		path.timer.Reset(wakeTime - now)
 	}
 }
