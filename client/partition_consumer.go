@@ -17,8 +17,10 @@ type partitionConsumer struct {
 	windowBytes int
 	cancel      context.CancelFunc
 
-	queue             []*furrowv1.Result
-	queuedBytes       int
+	queue       []*furrowv1.Result
+	queuedBytes int
+	// partial is nil unless the first ranges of the next result have arrived.
+	partial           *furrowv1.Result
 	hasReportedMissed bool
 	sendable          condition
 	// isRegistered means that the task has committed the consumer's cursor.
@@ -82,6 +84,7 @@ func (q *partitionConsumer) runAttempt(attempt *streamAttempt) error {
 	first.Task, first.Consumer, first.DeadLetters = q.task, c.config.Name, c.config.DeadLetters
 	first.Scope, first.CursorIndex = wire.SelectScope(c.config.Stage), q.cursorIndex
 	first.FollowsFailureTimeout, first.ClientCell = true, c.client.getCell(attempt.endpoint.address)
+	first.AcceptsRanges, first.ResumeSequence, first.ResumeOffset = true, q.partial.GetSequence(), uint32(len(q.partial.GetPayload()))
 	if q.receivedSequence > 0 {
 		first.AfterSequence, stream.streamSequence = new(q.receivedSequence), q.receivedSequence
 	}
@@ -113,7 +116,8 @@ func (s *consumeStream) getGrantableBytes() int {
 	if (s.hasStopped || s.awaitsPredecessor) && !needsConfirmation {
 		return 0
 	}
-	return max(0, s.windowBytes-s.queuedBytes-s.creditBytes)
+	reservedBytes := min(int(s.partial.GetPayloadBytes())-len(s.partial.GetPayload()), rangeWindowBytes)
+	return max(0, s.windowBytes+reservedBytes-s.queuedBytes-s.creditBytes)
 }
 
 func (s *consumeStream) hasUnsentAcknowledgement() bool {
@@ -180,7 +184,17 @@ func (s *consumeStream) handleResponse(response *furrowv1.ConsumeStreamResponse)
 
 func (s *consumeStream) enqueueResult(result *furrowv1.Result) error {
 	size := result.SizeVT()
-	s.creditBytes, s.streamSequence = s.creditBytes-size, result.GetSequence()
+	if s.creditBytes -= size; int(result.GetPayloadOffset())+len(result.GetPayload()) >= int(result.GetPayloadBytes()) {
+		s.streamSequence = result.GetSequence()
+	}
+	if result.GetPayloadBytes() != 0 && !s.hasStopped && result.GetSequence() > s.receivedSequence {
+		s.consumer.lastTransfer.setNow()
+		complete, err := s.addRange(result)
+		if s.releaseBytes(0); complete == nil {
+			return err
+		}
+		result, size = complete, complete.SizeVT()
+	}
 	switch {
 	case s.hasStopped || result.GetSequence() <= s.receivedSequence:
 		s.releaseBytes(0) // The credit of a discarded result can be granted again.
@@ -190,7 +204,7 @@ func (s *consumeStream) enqueueResult(result *furrowv1.Result) error {
 			s.receivedSequence+1, result.GetSequence()-1, s.task.GetStage(), s.task.GetPartition(), s.consumer.config.Name)
 	default:
 		s.receivedSequence, s.receivedEpoch = result.GetSequence(), result.GetEpoch()
-		s.queuedBytes += size
+		s.queuedBytes, s.partial = s.queuedBytes+size, nil
 		if len(s.queue) == 0 {
 			s.consumer.readyPartitions = append(s.consumer.readyPartitions, s.partitionConsumer)
 		}

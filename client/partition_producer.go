@@ -20,6 +20,8 @@ type pendingMessage struct {
 	offset int64
 	// index is Producer.enqueuedCount before this message.
 	index uint64
+	// staged is nil unless the payload is large.
+	staged *furrowv1.StagedPayload
 }
 
 // partitionProducer is the part of a Producer that serves one task. Producer.mutex guards its fields.
@@ -55,7 +57,7 @@ type partitionProducer struct {
 }
 
 // enqueueMessage requires Producer.mutex.
-func (q *partitionProducer) enqueueMessage(message Message, done func(error)) error {
+func (q *partitionProducer) enqueueMessage(message Message, staged *furrowv1.StagedPayload, done func(error)) error {
 	p := q.producer
 	previous := q.last
 	q.last = previous.addMessage(message)
@@ -64,7 +66,7 @@ func (q *partitionProducer) enqueueMessage(message Message, done func(error)) er
 		p.streams.Go(q.run)
 	}
 	if q.last.sequence > q.stored.sequence {
-		q.pending = append(q.pending, pendingMessage{message, previous.hash, done, q.enqueuedBytes, p.enqueuedCount})
+		q.pending = append(q.pending, pendingMessage{message, previous.hash, done, q.enqueuedBytes, p.enqueuedCount, staged})
 		if p.enqueuedCount++; p.enqueuedCount == 1 && p.awaitsRepetition() {
 			time.AfterFunc(repetitionTimeout, func() {
 				p.mutex.Lock()
@@ -160,9 +162,10 @@ func (q *partitionProducer) recordRetry(err error) {
 
 func (q *partitionProducer) runAttempt(attempt *streamAttempt) error {
 	var sentSequence uint64
+	var upload stagedUpload
 	first := &furrowv1.PublishStreamRequest{Task: q.task, Producer: q.producer.config.Name, RunId: q.runID, FollowsFailureTimeout: true}
 	nextRequest := func(ctx context.Context) *furrowv1.PublishStreamRequest {
-		request := q.waitForBatch(ctx, attempt, sentSequence)
+		request := q.waitForBatch(ctx, attempt, &upload, sentSequence)
 		sentSequence = request.GetPrevious().GetSequence() + uint64(len(request.GetMessages()))
 		return request
 	}
@@ -170,13 +173,19 @@ func (q *partitionProducer) runAttempt(attempt *streamAttempt) error {
 		if response.GetAcknowledgedSequence() > 0 {
 			attempt.isSlowUploadPending.Store(false)
 		}
+		if response.GetRoute() != nil || response.GetStagedSequence() != 0 {
+			q.producer.mutex.Lock()
+			upload.handleResponse(response)
+			q.sendable.broadcast()
+			q.producer.mutex.Unlock()
+		}
 		return q.handleResponse(response)
 	})
 }
 
 // waitForBatch returns the pending messages that follow sentSequence, or nil when ctx ends. A batch is whatever
 // arrived while the previous one was being written, so batching adds no delay.
-func (q *partitionProducer) waitForBatch(ctx context.Context, attempt *streamAttempt, sentSequence uint64) *furrowv1.PublishStreamRequest {
+func (q *partitionProducer) waitForBatch(ctx context.Context, attempt *streamAttempt, upload *stagedUpload, sentSequence uint64) *furrowv1.PublishStreamRequest {
 	q.producer.mutex.Lock()
 	defer q.producer.mutex.Unlock()
 	var unsent []pendingMessage
@@ -187,13 +196,21 @@ func (q *partitionProducer) waitForBatch(ctx context.Context, attempt *streamAtt
 			allowed = allowed[:min(1, len(allowed))]
 		}
 		unsent = allowed[min(sentSequence-q.stored.sequence, uint64(len(allowed))):]
-		return len(unsent) > 0 && !q.producer.awaitsRepetition() && q.isWithinWindow(unsent[0]) && !q.wouldLeaveGap(sentSequence)
+		return len(unsent) > 0 && !q.producer.awaitsRepetition() && q.isWithinWindow(unsent[0]) && !q.wouldLeaveGap(sentSequence) &&
+			!upload.isWaiting(unsent[0], sentSequence+1)
 	}
 	if !q.sendable.waitUntil(ctx, &q.producer.mutex, hasUnsent) {
 		return nil
 	}
 	request := &furrowv1.PublishStreamRequest{Previous: &furrowv1.ProducerPosition{Sequence: sentSequence, Hash: unsent[0].previousHash}}
 	request.ClientCell = q.producer.client.getCell(attempt.endpoint.address)
+	if unsent[0].staged != nil {
+		if err := q.fillLargeRequest(request, attempt, upload, unsent[0]); err != nil {
+			q.producer.recordFailure(err)
+			return nil
+		}
+		return request
+	}
 	attempt.batchUpload.Store(&batchUpload{partition: q, startTime: time.Now(), offset: unsent[0].offset, hasSmallReads: !q.hasAcknowledgement})
 	batchBytes := 0
 	for index, message := range unsent {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/list"
 	"context"
+	"io"
 	"slices"
 	"sync"
 	"time"
@@ -31,9 +32,12 @@ type Message struct {
 	Key string
 	// Payload holds at most task.MaxMessageBytes.
 	Payload []byte
+	// Reader, if not nil, replaces Payload, so that a large one need not be in memory. It is read several times, and must yield
+	// the same bytes until the message is stored.
+	Reader *io.SectionReader
 }
 
-func (m Message) getSize() int { return len(m.Key) + len(m.Payload) + messageOverheadBytes }
+func (m Message) getSize() int { return len(m.Key) + m.countPayloadBytes() + messageOverheadBytes }
 
 // ProducerConfig configures a Producer.
 type ProducerConfig struct {
@@ -158,7 +162,8 @@ func (p *Producer) startRun(ctx context.Context) error {
 // on three nodes. The calls for one partition are in order. done must not block or call the Producer.
 // A repeated message is verified only with the last stored one of its partition, so do not wait for done while IsRepeating.
 func (p *Producer) Publish(ctx context.Context, message Message, done func(error)) error {
-	if err := wire.ValidateMessage(message.Key, message.Payload); err != nil {
+	staged, err := prepareMessage(&message)
+	if err != nil {
 		return err
 	}
 	partition := p.partitions[task.SelectPartition(message.Key, len(p.partitions))]
@@ -170,7 +175,7 @@ func (p *Producer) Publish(ctx context.Context, message Message, done func(error
 	if p.isClosing {
 		return ErrClosed
 	}
-	return partition.enqueueMessage(message, done)
+	return partition.enqueueMessage(message, staged, done)
 }
 
 // waitForCapacity admits calls in order, so that small messages do not starve a large one. It requires the mutex.

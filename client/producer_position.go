@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"furrow.example/furrow/errcode"
-	"furrow.example/furrow/internal/model/producerhash"
 )
 
 // This file compares the messages of a partitionProducer with those that earlier runs of its name have stored.
@@ -14,10 +13,6 @@ const mismatchRemedy = "repeat the complete input, or append new messages (--app
 
 // producerPosition identifies a prefix of a producer's messages to one partition.
 type producerPosition struct{ sequence, hash uint64 }
-
-func (p producerPosition) addMessage(message Message) producerPosition {
-	return producerPosition{p.sequence + 1, producerhash.Extend(p.hash, message.Key, message.Payload)}
-}
 
 // getPendingPosition returns the position after a pending message. It requires Producer.mutex.
 func (q *partitionProducer) getPendingPosition(sequence uint64) producerPosition {

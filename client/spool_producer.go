@@ -94,7 +94,7 @@ func (p *SpoolProducer) Enqueue(ctx context.Context, message Message) error {
 
 func (p *SpoolProducer) checkMessages(messages ...Message) error {
 	for _, message := range messages {
-		if err := wire.ValidateMessage(message.Key, message.Payload); err != nil {
+		if err := wire.ValidateMessage(message.Key, int64(len(message.Payload))); err != nil {
 			return err
 		}
 	}

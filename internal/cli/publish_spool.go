@@ -101,7 +101,7 @@ func (s *spooler) spoolInput(ctx context.Context) error {
 		return producerError
 	})
 	inputError := s.readInput(input, func(message client.Message) error {
-		if err := wire.ValidateMessage(message.Key, message.Payload); err != nil {
+		if err := wire.ValidateMessage(message.Key, int64(len(message.Payload))); err != nil {
 			return err
 		}
 		if producerError == nil {

@@ -14,14 +14,30 @@ import (
 //
 // It is the XXH64, with seed 0, of previousHash and len(key) as little-endian 64-bit integers, key and payload.
 func Extend(previousHash uint64, key string, payload []byte) uint64 {
+	var digest xxhash.Digest
+	startDigest(&digest, previousHash, key)
+	_, _ = digest.Write(payload)
+	return digest.Sum64()
+}
+
+// NewDigest returns a hash whose sum is the result of Extend, once the payload has been written to it.
+func NewDigest(previousHash uint64, key string) *xxhash.Digest {
+	digest := new(xxhash.Digest)
+	startDigest(digest, previousHash, key)
+	return digest
+}
+
+func startDigest(digest *xxhash.Digest, previousHash uint64, key string) {
 	var header [16]byte
 	binary.LittleEndian.PutUint64(header[:], previousHash)
 	binary.LittleEndian.PutUint64(header[8:], uint64(len(key)))
 
-	var digest xxhash.Digest
 	digest.Reset()
 	_, _ = digest.Write(header[:]) // A Digest never returns an error.
 	_, _ = digest.WriteString(key)
-	_, _ = digest.Write(payload)
-	return digest.Sum64()
+}
+
+// IdentifyStaged stands for the result of Extend where only the size and the checksum of a payload are known. It is never 0.
+func IdentifyStaged(previousHash uint64, key string, payloadBytes, checksum uint32) uint64 {
+	return max(1, Extend(previousHash, key, binary.LittleEndian.AppendUint64(nil, uint64(payloadBytes)<<32|uint64(checksum))))
 }

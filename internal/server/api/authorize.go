@@ -29,6 +29,7 @@ var requiredRoles = map[string]pki.Role{
 	rpc.FurrowServiceGetPipelineProcedure: anyRole,
 
 	rpc.FurrowServicePublishProcedure:        pki.RolePublish,
+	rpc.FurrowServiceStagePayloadProcedure:   pki.RolePublish,
 	rpc.FurrowServicePublishStreamProcedure:  pki.RolePublish,
 	rpc.FurrowServiceGetProducerProcedure:    pki.RolePublish,
 	rpc.FurrowServiceForgetProducerProcedure: pki.RolePublish,

@@ -37,6 +37,9 @@ func (s *server) Publish(
 	if err != nil {
 		return nil, err
 	}
+	if isAnonymous && len(messages) > 0 && messages[0].Staged.Size > 0 {
+		return nil, errcode.New(errcode.InvalidArgument, "a staged message needs the producer and first_sequence of its ranges")
+	}
 	// A request that names no id and continues no producer binds its client to a pipeline.
 	isBinding := request.Msg.GetPipelineId() == 0 && firstSequence == 1
 	pipeline, isUnconfirmed, err := s.resolvePipeline(ctx, request.Msg.GetPipeline(), request.Msg.GetPipelineId(), isBinding)
@@ -114,7 +117,7 @@ func (s *server) publishBatch(
 	case stored.Sequence != lastSequence:
 		err = errcode.New(errcode.ProducerMismatch, "producer %q has %d messages stored in partition %d, so messages %d to %d "+
 			"cannot be verified; continue from the position that GetProducer returns", producer, stored.Sequence, id.Partition(), firstSequence, lastSequence)
-	case extendHash(*previousHash, batch) != stored.Hash:
+	case !endsWith(stored, *previousHash, batch):
 		err = errcode.New(errcode.ProducerMismatch, "messages 1 to %d of producer %q differ from those stored in partition %d",
 			lastSequence, producer, id.Partition())
 	}
@@ -148,11 +151,15 @@ func (s *server) getProducerRun(ctx context.Context, id ident.TaskID, producer s
 	})
 }
 
-func extendHash(hash uint64, messages []gateway.Message) uint64 {
+// endsWith reports whether stored is the position after messages, which follow hash.
+func endsWith(stored gateway.ProducerPosition, hash uint64, messages []gateway.Message) bool {
+	if first := messages[0]; first.Staged.Size > 0 {
+		return stored.StagedHash == producerhash.IdentifyStaged(hash, first.Key, uint32(first.Staged.Size), first.Staged.Checksum)
+	}
 	for _, message := range messages {
 		hash = producerhash.Extend(hash, message.Key, message.Payload)
 	}
-	return hash
+	return hash == stored.Hash
 }
 
 func encodePosition(position gateway.ProducerPosition) *furrowv1.ProducerPosition {
@@ -169,10 +176,14 @@ func decodeMessages(firstSequence uint64, encoded []*furrowv1.Message) ([]gatewa
 	}
 	messages := make([]gateway.Message, len(encoded))
 	for index, message := range encoded {
-		if err := wire.ValidateMessage(message.GetKey(), message.GetPayload()); err != nil {
+		staged := decodeStagedPayload(message.GetStaged())
+		if err := cmp.Or(wire.ValidateMessage(message.GetKey(), int64(staged.Size)), wire.ValidateInlineSize(len(message.GetPayload()))); err != nil {
 			return nil, err
 		}
-		messages[index] = gateway.Message{Key: message.GetKey(), Payload: message.GetPayload()}
+		if message.GetStaged() != nil && (len(encoded) > 1 || len(message.GetPayload()) > 0 || staged.Size == 0) {
+			return nil, errcode.New(errcode.InvalidArgument, "a staged message needs a size, no payload, and a request of its own")
+		}
+		messages[index] = gateway.Message{Key: message.GetKey(), Payload: message.GetPayload(), Staged: staged}
 	}
 	return messages, nil
 }

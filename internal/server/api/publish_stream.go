@@ -23,10 +23,12 @@ const (
 
 type publishSession struct {
 	*session
-	producer       string
-	runID          uint64
-	partitionCount int
-	window         *semaphore.Weighted
+	producer            string
+	runID               uint64
+	partitionCount      int
+	window, rangeWindow *semaphore.Weighted
+	// staged is nil unless the client has yet to be told.
+	staged atomic.Pointer[stagedPrefix]
 
 	receivedSequence atomic.Uint64
 	committed        atomic.Pointer[committedBatch]
@@ -70,6 +72,7 @@ func (s *server) PublishStream(
 		runID:          first.GetRunId(),
 		partitionCount: int(pipeline.Spec.GetStages()[stageIndex].GetParallelism()),
 		window:         semaphore.NewWeighted(publishWindowBytes),
+		rangeWindow:    semaphore.NewWeighted(gateway.UploadWindowBytes),
 		cancels:        map[*furrowv1.PublishStreamRequest]func(){},
 	}
 	p.committed.Store(&committedBatch{})
@@ -82,6 +85,11 @@ func (s *server) PublishStream(
 }
 
 func (p *publishSession) handleRequest(request *furrowv1.PublishStreamRequest) error {
+	if request.GetRange() != nil && len(request.GetMessages()) > 0 {
+		return errcode.New(errcode.InvalidArgument, "the request has both range and messages")
+	} else if request.GetRange() != nil {
+		return p.stageRange(request)
+	}
 	firstSequence, previousHash := request.GetPrevious().GetSequence()+1, request.GetPrevious().GetHash()
 	messages, err := decodeMessages(firstSequence, request.GetMessages())
 	if len(messages) == 0 {
@@ -142,7 +150,10 @@ func (p *publishSession) takeResponse(route *furrowv1.Route) (response *furrowv1
 		p.sentSequence = committed.lastSequence
 		response.AcknowledgedSequence, response.Stored = committed.lastSequence, encodePosition(committed.stored)
 	}
-	return response, response.GetAcknowledgedSequence() == 0
+	if staged := p.staged.Swap(nil); staged != nil {
+		response.StagedSequence, response.StagedBytes = staged.sequence, uint32(staged.byteCount)
+	}
+	return response, response.GetAcknowledgedSequence() == 0 && response.GetStagedSequence() == 0
 }
 
 func (p *publishSession) isSettled() bool { return p.sentSequence >= p.receivedSequence.Load() }

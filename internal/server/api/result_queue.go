@@ -39,7 +39,7 @@ type resultQueue struct {
 // subscribe returns a queue that notifies changed at each delivery. The caller must call unsubscribe.
 func (s *server) subscribe(
 	task ident.TaskID, output gateway.Output, consumer string, scope furrowv1.ConsumerScope, history gateway.ConsumerHistory, afterSequence *uint64,
-	maxWindowBytes int, isDeferred bool, changed signal, fail func(error),
+	maxWindowBytes int, isDeferred bool, changed signal, fail func(error), ranges gateway.RangeOptions,
 ) *resultQueue {
 	q := &resultQueue{loop: s.loop, cursorIndex: history.CursorIndex}
 	s.loop.Post(func() {
@@ -54,6 +54,7 @@ func (s *server) subscribe(
 			})
 		q.subscription.WindowBytes = min(q.subscription.WindowBytes, maxWindowBytes)
 		q.subscription.OnProgress, q.subscription.IsDeferred = q.recordProgress, isDeferred
+		q.subscription.RangeOptions = ranges
 		q.subscription.OnOpen = func(startSequence uint64) {
 			q.recordOpening(startSequence)
 			changed.notify()
@@ -165,7 +166,9 @@ func (q *resultQueue) takeResults(maxCount, maxBytes int) (taken []*furrowv1.Res
 		taken = append(taken, encoded)
 		encodedBytes += encoded.SizeVT()
 		creditBytes += result.Size()
-		q.takenSequence = result.Sequence
+		if result.IsComplete() {
+			q.takenSequence = result.Sequence
+		}
 	}
 	if len(taken) > 0 {
 		clear(q.results[:len(taken)])
@@ -205,6 +208,7 @@ func (q *resultQueue) hasEnded() bool {
 
 func encodeResult(result gateway.Result) *furrowv1.Result {
 	encoded := &furrowv1.Result{Sequence: result.Sequence, Id: result.ID, Key: result.Key, Payload: result.Payload, Epoch: result.Epoch}
+	encoded.PayloadBytes, encoded.PayloadOffset = result.PayloadBytes, result.PayloadOffset
 	if !utf8.ValidString(result.Key) {
 		encoded.Key, encoded.BinaryKey = "", []byte(result.Key)
 	}

@@ -19,6 +19,9 @@ const stepMarker = "simulated step #"
 // step is one published message, or one call of a handler outside replay. Its only output carries its index in the
 // history, so every payload is nondeterministic: a step that runs again emits another one.
 type step struct {
+	// largePaddingBytes is 0 unless the output is checked byte by byte.
+	largePaddingBytes int
+
 	index int
 	// task ran the step, or is the task that the message was published to.
 	task                    ident.TaskID
@@ -38,7 +41,11 @@ type step struct {
 func (s *step) String() string { return fmt.Sprintf("#%d(epoch %d)", s.index, s.epoch) }
 
 func (s *step) encodePayload(paddingBytes int) []byte {
-	return append(binary.BigEndian.AppendUint32([]byte(stepMarker), uint32(s.index)), make([]byte, paddingBytes)...)
+	padding := make([]byte, paddingBytes)
+	if fillLargePadding(padding, s.index); paddingBytes >= minLargePaddingBytes {
+		s.largePaddingBytes = paddingBytes
+	}
+	return append(binary.BigEndian.AppendUint32([]byte(stepMarker), uint32(s.index)), padding...)
 }
 
 // history records the steps of one pipeline and checks the promises against them. A step is accepted once a
@@ -83,7 +90,7 @@ func (h *history) acceptOutput(payload []byte) *step {
 		panic("P2: an output of a replay was delivered")
 	}
 	producer := h.findStep(payload)
-	if producer.input == nil {
+	if h.checkLargePayload(producer, payload); producer.input == nil {
 		return producer
 	}
 	if h.accepted[producer.task] == nil {

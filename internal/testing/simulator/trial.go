@@ -54,11 +54,12 @@ type trial struct {
 	checkProgress func() error
 	checkRecords  func(isComplete bool)
 
-	wrapLauncher  func(platform.Clock, executor.Launcher) executor.Launcher
-	wrapTask      func(task.Task) task.Task
-	hasSmallDisks bool
-	hasChecksums  bool
-	hasBursts     bool
+	wrapLauncher     func(platform.Clock, executor.Launcher) executor.Launcher
+	wrapTask         func(task.Task) task.Task
+	hasSmallDisks    bool
+	hasChecksums     bool
+	hasBursts        bool
+	hasLargeMessages bool
 	// pendingActionDeadline is when the last operator action has been answered or has timed out.
 	pendingActionDeadline time.Duration
 }
@@ -105,7 +106,7 @@ func (t *trial) start(seed uint64, random *rand.Rand, drawFile func(*rand.Rand) 
 	t.cluster.OnEvent(func(_, message string) { t.counts[message]++ })
 	t.startClients()
 
-	if random.IntN(5) == 0 {
+	if random.IntN(5) == 0 && !t.hasLargeMessages {
 		t.useSmallDisks()
 	}
 	if random.IntN(2) == 0 {

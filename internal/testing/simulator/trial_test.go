@@ -87,6 +87,16 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	}
 }
 
+func TestLargeMessagesUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	const seedCount = 30
+	if totals, count := runTrialsWithDefault(t, seedCount, simulator.RunLargeMessageTrial); count >= seedCount {
+		for _, name := range []string{"fault at: staged range", "fault at: referenced range", "fault at: delivered range"} {
+			require.Positive(t, totals[name], name)
+		}
+	}
+}
+
 func TestSpoolUnderRandomFaults(t *testing.T) {
 	t.Parallel()
 	totals, seedCount := runTrials(t, simulator.RunSpoolTrial)

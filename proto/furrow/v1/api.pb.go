@@ -24,7 +24,7 @@ var File_furrow_v1_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x13furrow/v1/api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/cluster_api.proto\x1a\x1afurrow/v1/health_api.proto\x1a\x1cfurrow/v1/location_api.proto\x1a\x1bfurrow/v1/message_api.proto\x1a\x1cfurrow/v1/overview_api.proto\x1a\x1cfurrow/v1/pipeline_api.proto\x1a\x1cfurrow/v1/producer_api.proto\x1a\x1cfurrow/v1/task_log_api.proto2\xf5\x12\n" +
+	"\x13furrow/v1/api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/cluster_api.proto\x1a\x1afurrow/v1/health_api.proto\x1a\x1cfurrow/v1/location_api.proto\x1a\x1bfurrow/v1/message_api.proto\x1a\x1cfurrow/v1/overview_api.proto\x1a\x1cfurrow/v1/pipeline_api.proto\x1a\x1cfurrow/v1/producer_api.proto\x1a\x1cfurrow/v1/task_log_api.proto2\xc6\x13\n" +
 	"\rFurrowService\x12C\n" +
 	"\bDiscover\x12\x1a.furrow.v1.DiscoverRequest\x1a\x1b.furrow.v1.DiscoverResponse\x12=\n" +
 	"\x06Locate\x12\x18.furrow.v1.LocateRequest\x1a\x19.furrow.v1.LocateResponse\x12F\n" +
@@ -47,7 +47,8 @@ const file_furrow_v1_api_proto_rawDesc = "" +
 	"\x0eDeletePipeline\x12 .furrow.v1.DeletePipelineRequest\x1a!.furrow.v1.DeletePipelineResponse\x12C\n" +
 	"\bMoveTask\x12\x1a.furrow.v1.MoveTaskRequest\x1a\x1b.furrow.v1.MoveTaskResponse\x12A\n" +
 	"\vGetTaskLogs\x12\x1d.furrow.v1.GetTaskLogsRequest\x1a\x13.furrow.v1.TaskLogs\x12@\n" +
-	"\aPublish\x12\x19.furrow.v1.PublishRequest\x1a\x1a.furrow.v1.PublishResponse\x12L\n" +
+	"\aPublish\x12\x19.furrow.v1.PublishRequest\x1a\x1a.furrow.v1.PublishResponse\x12O\n" +
+	"\fStagePayload\x12\x1e.furrow.v1.StagePayloadRequest\x1a\x1f.furrow.v1.StagePayloadResponse\x12L\n" +
 	"\vGetProducer\x12\x1d.furrow.v1.GetProducerRequest\x1a\x1e.furrow.v1.GetProducerResponse\x12U\n" +
 	"\x0eForgetProducer\x12 .furrow.v1.ForgetProducerRequest\x1a!.furrow.v1.ForgetProducerResponse\x12R\n" +
 	"\rListProducers\x12\x1f.furrow.v1.ListProducersRequest\x1a .furrow.v1.ListProducersResponse\x12X\n" +
@@ -81,45 +82,47 @@ var file_furrow_v1_api_proto_goTypes = []any{
 	(*MoveTaskRequest)(nil),           // 18: furrow.v1.MoveTaskRequest
 	(*GetTaskLogsRequest)(nil),        // 19: furrow.v1.GetTaskLogsRequest
 	(*PublishRequest)(nil),            // 20: furrow.v1.PublishRequest
-	(*GetProducerRequest)(nil),        // 21: furrow.v1.GetProducerRequest
-	(*ForgetProducerRequest)(nil),     // 22: furrow.v1.ForgetProducerRequest
-	(*ListProducersRequest)(nil),      // 23: furrow.v1.ListProducersRequest
-	(*DeleteProducersRequest)(nil),    // 24: furrow.v1.DeleteProducersRequest
-	(*FetchRequest)(nil),              // 25: furrow.v1.FetchRequest
-	(*AcknowledgeRequest)(nil),        // 26: furrow.v1.AcknowledgeRequest
-	(*ListConsumersRequest)(nil),      // 27: furrow.v1.ListConsumersRequest
-	(*DeleteConsumerRequest)(nil),     // 28: furrow.v1.DeleteConsumerRequest
-	(*PublishStreamRequest)(nil),      // 29: furrow.v1.PublishStreamRequest
-	(*ConsumeStreamRequest)(nil),      // 30: furrow.v1.ConsumeStreamRequest
-	(*DiscoverResponse)(nil),          // 31: furrow.v1.DiscoverResponse
-	(*LocateResponse)(nil),            // 32: furrow.v1.LocateResponse
-	(*BootstrapResponse)(nil),         // 33: furrow.v1.BootstrapResponse
-	(*ClusterStatus)(nil),             // 34: furrow.v1.ClusterStatus
-	(*RecoverClusterResponse)(nil),    // 35: furrow.v1.RecoverClusterResponse
-	(*ListNodesResponse)(nil),         // 36: furrow.v1.ListNodesResponse
-	(*DrainNodeResponse)(nil),         // 37: furrow.v1.DrainNodeResponse
-	(*CancelDrainResponse)(nil),       // 38: furrow.v1.CancelDrainResponse
-	(*RevokeNodeResponse)(nil),        // 39: furrow.v1.RevokeNodeResponse
-	(*RevokeTokenResponse)(nil),       // 40: furrow.v1.RevokeTokenResponse
-	(*Overview)(nil),                  // 41: furrow.v1.Overview
-	(*Pipeline)(nil),                  // 42: furrow.v1.Pipeline
-	(*ListPipelinesResponse)(nil),     // 43: furrow.v1.ListPipelinesResponse
-	(*PipelineStatus)(nil),            // 44: furrow.v1.PipelineStatus
-	(*SetPipelinePausedResponse)(nil), // 45: furrow.v1.SetPipelinePausedResponse
-	(*DeletePipelineResponse)(nil),    // 46: furrow.v1.DeletePipelineResponse
-	(*MoveTaskResponse)(nil),          // 47: furrow.v1.MoveTaskResponse
-	(*TaskLogs)(nil),                  // 48: furrow.v1.TaskLogs
-	(*PublishResponse)(nil),           // 49: furrow.v1.PublishResponse
-	(*GetProducerResponse)(nil),       // 50: furrow.v1.GetProducerResponse
-	(*ForgetProducerResponse)(nil),    // 51: furrow.v1.ForgetProducerResponse
-	(*ListProducersResponse)(nil),     // 52: furrow.v1.ListProducersResponse
-	(*DeleteProducersResponse)(nil),   // 53: furrow.v1.DeleteProducersResponse
-	(*FetchResponse)(nil),             // 54: furrow.v1.FetchResponse
-	(*AcknowledgeResponse)(nil),       // 55: furrow.v1.AcknowledgeResponse
-	(*ListConsumersResponse)(nil),     // 56: furrow.v1.ListConsumersResponse
-	(*DeleteConsumerResponse)(nil),    // 57: furrow.v1.DeleteConsumerResponse
-	(*PublishStreamResponse)(nil),     // 58: furrow.v1.PublishStreamResponse
-	(*ConsumeStreamResponse)(nil),     // 59: furrow.v1.ConsumeStreamResponse
+	(*StagePayloadRequest)(nil),       // 21: furrow.v1.StagePayloadRequest
+	(*GetProducerRequest)(nil),        // 22: furrow.v1.GetProducerRequest
+	(*ForgetProducerRequest)(nil),     // 23: furrow.v1.ForgetProducerRequest
+	(*ListProducersRequest)(nil),      // 24: furrow.v1.ListProducersRequest
+	(*DeleteProducersRequest)(nil),    // 25: furrow.v1.DeleteProducersRequest
+	(*FetchRequest)(nil),              // 26: furrow.v1.FetchRequest
+	(*AcknowledgeRequest)(nil),        // 27: furrow.v1.AcknowledgeRequest
+	(*ListConsumersRequest)(nil),      // 28: furrow.v1.ListConsumersRequest
+	(*DeleteConsumerRequest)(nil),     // 29: furrow.v1.DeleteConsumerRequest
+	(*PublishStreamRequest)(nil),      // 30: furrow.v1.PublishStreamRequest
+	(*ConsumeStreamRequest)(nil),      // 31: furrow.v1.ConsumeStreamRequest
+	(*DiscoverResponse)(nil),          // 32: furrow.v1.DiscoverResponse
+	(*LocateResponse)(nil),            // 33: furrow.v1.LocateResponse
+	(*BootstrapResponse)(nil),         // 34: furrow.v1.BootstrapResponse
+	(*ClusterStatus)(nil),             // 35: furrow.v1.ClusterStatus
+	(*RecoverClusterResponse)(nil),    // 36: furrow.v1.RecoverClusterResponse
+	(*ListNodesResponse)(nil),         // 37: furrow.v1.ListNodesResponse
+	(*DrainNodeResponse)(nil),         // 38: furrow.v1.DrainNodeResponse
+	(*CancelDrainResponse)(nil),       // 39: furrow.v1.CancelDrainResponse
+	(*RevokeNodeResponse)(nil),        // 40: furrow.v1.RevokeNodeResponse
+	(*RevokeTokenResponse)(nil),       // 41: furrow.v1.RevokeTokenResponse
+	(*Overview)(nil),                  // 42: furrow.v1.Overview
+	(*Pipeline)(nil),                  // 43: furrow.v1.Pipeline
+	(*ListPipelinesResponse)(nil),     // 44: furrow.v1.ListPipelinesResponse
+	(*PipelineStatus)(nil),            // 45: furrow.v1.PipelineStatus
+	(*SetPipelinePausedResponse)(nil), // 46: furrow.v1.SetPipelinePausedResponse
+	(*DeletePipelineResponse)(nil),    // 47: furrow.v1.DeletePipelineResponse
+	(*MoveTaskResponse)(nil),          // 48: furrow.v1.MoveTaskResponse
+	(*TaskLogs)(nil),                  // 49: furrow.v1.TaskLogs
+	(*PublishResponse)(nil),           // 50: furrow.v1.PublishResponse
+	(*StagePayloadResponse)(nil),      // 51: furrow.v1.StagePayloadResponse
+	(*GetProducerResponse)(nil),       // 52: furrow.v1.GetProducerResponse
+	(*ForgetProducerResponse)(nil),    // 53: furrow.v1.ForgetProducerResponse
+	(*ListProducersResponse)(nil),     // 54: furrow.v1.ListProducersResponse
+	(*DeleteProducersResponse)(nil),   // 55: furrow.v1.DeleteProducersResponse
+	(*FetchResponse)(nil),             // 56: furrow.v1.FetchResponse
+	(*AcknowledgeResponse)(nil),       // 57: furrow.v1.AcknowledgeResponse
+	(*ListConsumersResponse)(nil),     // 58: furrow.v1.ListConsumersResponse
+	(*DeleteConsumerResponse)(nil),    // 59: furrow.v1.DeleteConsumerResponse
+	(*PublishStreamResponse)(nil),     // 60: furrow.v1.PublishStreamResponse
+	(*ConsumeStreamResponse)(nil),     // 61: furrow.v1.ConsumeStreamResponse
 }
 var file_furrow_v1_api_proto_depIdxs = []int32{
 	0,  // 0: furrow.v1.FurrowService.Discover:input_type -> furrow.v1.DiscoverRequest
@@ -143,49 +146,51 @@ var file_furrow_v1_api_proto_depIdxs = []int32{
 	18, // 18: furrow.v1.FurrowService.MoveTask:input_type -> furrow.v1.MoveTaskRequest
 	19, // 19: furrow.v1.FurrowService.GetTaskLogs:input_type -> furrow.v1.GetTaskLogsRequest
 	20, // 20: furrow.v1.FurrowService.Publish:input_type -> furrow.v1.PublishRequest
-	21, // 21: furrow.v1.FurrowService.GetProducer:input_type -> furrow.v1.GetProducerRequest
-	22, // 22: furrow.v1.FurrowService.ForgetProducer:input_type -> furrow.v1.ForgetProducerRequest
-	23, // 23: furrow.v1.FurrowService.ListProducers:input_type -> furrow.v1.ListProducersRequest
-	24, // 24: furrow.v1.FurrowService.DeleteProducers:input_type -> furrow.v1.DeleteProducersRequest
-	25, // 25: furrow.v1.FurrowService.Fetch:input_type -> furrow.v1.FetchRequest
-	26, // 26: furrow.v1.FurrowService.Acknowledge:input_type -> furrow.v1.AcknowledgeRequest
-	27, // 27: furrow.v1.FurrowService.ListConsumers:input_type -> furrow.v1.ListConsumersRequest
-	28, // 28: furrow.v1.FurrowService.DeleteConsumer:input_type -> furrow.v1.DeleteConsumerRequest
-	29, // 29: furrow.v1.FurrowService.PublishStream:input_type -> furrow.v1.PublishStreamRequest
-	30, // 30: furrow.v1.FurrowService.ConsumeStream:input_type -> furrow.v1.ConsumeStreamRequest
-	31, // 31: furrow.v1.FurrowService.Discover:output_type -> furrow.v1.DiscoverResponse
-	32, // 32: furrow.v1.FurrowService.Locate:output_type -> furrow.v1.LocateResponse
-	33, // 33: furrow.v1.FurrowService.Bootstrap:output_type -> furrow.v1.BootstrapResponse
-	34, // 34: furrow.v1.FurrowService.GetClusterStatus:output_type -> furrow.v1.ClusterStatus
-	35, // 35: furrow.v1.FurrowService.RecoverCluster:output_type -> furrow.v1.RecoverClusterResponse
-	36, // 36: furrow.v1.FurrowService.ListNodes:output_type -> furrow.v1.ListNodesResponse
-	37, // 37: furrow.v1.FurrowService.DrainNode:output_type -> furrow.v1.DrainNodeResponse
-	38, // 38: furrow.v1.FurrowService.CancelDrain:output_type -> furrow.v1.CancelDrainResponse
-	39, // 39: furrow.v1.FurrowService.RevokeNode:output_type -> furrow.v1.RevokeNodeResponse
-	40, // 40: furrow.v1.FurrowService.RevokeToken:output_type -> furrow.v1.RevokeTokenResponse
-	41, // 41: furrow.v1.FurrowService.GetOverview:output_type -> furrow.v1.Overview
-	42, // 42: furrow.v1.FurrowService.SubmitPipeline:output_type -> furrow.v1.Pipeline
-	42, // 43: furrow.v1.FurrowService.UpdatePipeline:output_type -> furrow.v1.Pipeline
-	42, // 44: furrow.v1.FurrowService.GetPipeline:output_type -> furrow.v1.Pipeline
-	43, // 45: furrow.v1.FurrowService.ListPipelines:output_type -> furrow.v1.ListPipelinesResponse
-	44, // 46: furrow.v1.FurrowService.GetPipelineStatus:output_type -> furrow.v1.PipelineStatus
-	45, // 47: furrow.v1.FurrowService.SetPipelinePaused:output_type -> furrow.v1.SetPipelinePausedResponse
-	46, // 48: furrow.v1.FurrowService.DeletePipeline:output_type -> furrow.v1.DeletePipelineResponse
-	47, // 49: furrow.v1.FurrowService.MoveTask:output_type -> furrow.v1.MoveTaskResponse
-	48, // 50: furrow.v1.FurrowService.GetTaskLogs:output_type -> furrow.v1.TaskLogs
-	49, // 51: furrow.v1.FurrowService.Publish:output_type -> furrow.v1.PublishResponse
-	50, // 52: furrow.v1.FurrowService.GetProducer:output_type -> furrow.v1.GetProducerResponse
-	51, // 53: furrow.v1.FurrowService.ForgetProducer:output_type -> furrow.v1.ForgetProducerResponse
-	52, // 54: furrow.v1.FurrowService.ListProducers:output_type -> furrow.v1.ListProducersResponse
-	53, // 55: furrow.v1.FurrowService.DeleteProducers:output_type -> furrow.v1.DeleteProducersResponse
-	54, // 56: furrow.v1.FurrowService.Fetch:output_type -> furrow.v1.FetchResponse
-	55, // 57: furrow.v1.FurrowService.Acknowledge:output_type -> furrow.v1.AcknowledgeResponse
-	56, // 58: furrow.v1.FurrowService.ListConsumers:output_type -> furrow.v1.ListConsumersResponse
-	57, // 59: furrow.v1.FurrowService.DeleteConsumer:output_type -> furrow.v1.DeleteConsumerResponse
-	58, // 60: furrow.v1.FurrowService.PublishStream:output_type -> furrow.v1.PublishStreamResponse
-	59, // 61: furrow.v1.FurrowService.ConsumeStream:output_type -> furrow.v1.ConsumeStreamResponse
-	31, // [31:62] is the sub-list for method output_type
-	0,  // [0:31] is the sub-list for method input_type
+	21, // 21: furrow.v1.FurrowService.StagePayload:input_type -> furrow.v1.StagePayloadRequest
+	22, // 22: furrow.v1.FurrowService.GetProducer:input_type -> furrow.v1.GetProducerRequest
+	23, // 23: furrow.v1.FurrowService.ForgetProducer:input_type -> furrow.v1.ForgetProducerRequest
+	24, // 24: furrow.v1.FurrowService.ListProducers:input_type -> furrow.v1.ListProducersRequest
+	25, // 25: furrow.v1.FurrowService.DeleteProducers:input_type -> furrow.v1.DeleteProducersRequest
+	26, // 26: furrow.v1.FurrowService.Fetch:input_type -> furrow.v1.FetchRequest
+	27, // 27: furrow.v1.FurrowService.Acknowledge:input_type -> furrow.v1.AcknowledgeRequest
+	28, // 28: furrow.v1.FurrowService.ListConsumers:input_type -> furrow.v1.ListConsumersRequest
+	29, // 29: furrow.v1.FurrowService.DeleteConsumer:input_type -> furrow.v1.DeleteConsumerRequest
+	30, // 30: furrow.v1.FurrowService.PublishStream:input_type -> furrow.v1.PublishStreamRequest
+	31, // 31: furrow.v1.FurrowService.ConsumeStream:input_type -> furrow.v1.ConsumeStreamRequest
+	32, // 32: furrow.v1.FurrowService.Discover:output_type -> furrow.v1.DiscoverResponse
+	33, // 33: furrow.v1.FurrowService.Locate:output_type -> furrow.v1.LocateResponse
+	34, // 34: furrow.v1.FurrowService.Bootstrap:output_type -> furrow.v1.BootstrapResponse
+	35, // 35: furrow.v1.FurrowService.GetClusterStatus:output_type -> furrow.v1.ClusterStatus
+	36, // 36: furrow.v1.FurrowService.RecoverCluster:output_type -> furrow.v1.RecoverClusterResponse
+	37, // 37: furrow.v1.FurrowService.ListNodes:output_type -> furrow.v1.ListNodesResponse
+	38, // 38: furrow.v1.FurrowService.DrainNode:output_type -> furrow.v1.DrainNodeResponse
+	39, // 39: furrow.v1.FurrowService.CancelDrain:output_type -> furrow.v1.CancelDrainResponse
+	40, // 40: furrow.v1.FurrowService.RevokeNode:output_type -> furrow.v1.RevokeNodeResponse
+	41, // 41: furrow.v1.FurrowService.RevokeToken:output_type -> furrow.v1.RevokeTokenResponse
+	42, // 42: furrow.v1.FurrowService.GetOverview:output_type -> furrow.v1.Overview
+	43, // 43: furrow.v1.FurrowService.SubmitPipeline:output_type -> furrow.v1.Pipeline
+	43, // 44: furrow.v1.FurrowService.UpdatePipeline:output_type -> furrow.v1.Pipeline
+	43, // 45: furrow.v1.FurrowService.GetPipeline:output_type -> furrow.v1.Pipeline
+	44, // 46: furrow.v1.FurrowService.ListPipelines:output_type -> furrow.v1.ListPipelinesResponse
+	45, // 47: furrow.v1.FurrowService.GetPipelineStatus:output_type -> furrow.v1.PipelineStatus
+	46, // 48: furrow.v1.FurrowService.SetPipelinePaused:output_type -> furrow.v1.SetPipelinePausedResponse
+	47, // 49: furrow.v1.FurrowService.DeletePipeline:output_type -> furrow.v1.DeletePipelineResponse
+	48, // 50: furrow.v1.FurrowService.MoveTask:output_type -> furrow.v1.MoveTaskResponse
+	49, // 51: furrow.v1.FurrowService.GetTaskLogs:output_type -> furrow.v1.TaskLogs
+	50, // 52: furrow.v1.FurrowService.Publish:output_type -> furrow.v1.PublishResponse
+	51, // 53: furrow.v1.FurrowService.StagePayload:output_type -> furrow.v1.StagePayloadResponse
+	52, // 54: furrow.v1.FurrowService.GetProducer:output_type -> furrow.v1.GetProducerResponse
+	53, // 55: furrow.v1.FurrowService.ForgetProducer:output_type -> furrow.v1.ForgetProducerResponse
+	54, // 56: furrow.v1.FurrowService.ListProducers:output_type -> furrow.v1.ListProducersResponse
+	55, // 57: furrow.v1.FurrowService.DeleteProducers:output_type -> furrow.v1.DeleteProducersResponse
+	56, // 58: furrow.v1.FurrowService.Fetch:output_type -> furrow.v1.FetchResponse
+	57, // 59: furrow.v1.FurrowService.Acknowledge:output_type -> furrow.v1.AcknowledgeResponse
+	58, // 60: furrow.v1.FurrowService.ListConsumers:output_type -> furrow.v1.ListConsumersResponse
+	59, // 61: furrow.v1.FurrowService.DeleteConsumer:output_type -> furrow.v1.DeleteConsumerResponse
+	60, // 62: furrow.v1.FurrowService.PublishStream:output_type -> furrow.v1.PublishStreamResponse
+	61, // 63: furrow.v1.FurrowService.ConsumeStream:output_type -> furrow.v1.ConsumeStreamResponse
+	32, // [32:64] is the sub-list for method output_type
+	0,  // [0:32] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

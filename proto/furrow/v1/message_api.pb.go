@@ -25,8 +25,12 @@ const (
 type Message struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Messages with the same key go to the same partition: XXH64(key) modulo the stage's parallelism.
-	Key           string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Payload       []byte `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
+	Key string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// At most 16 MiB. A larger payload, of up to 256 MiB, must be staged.
+	Payload []byte `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
+	// Replaces payload by one whose ranges were sent before. The message needs a producer, and a request of its own. That fails
+	// with UNAVAILABLE if the node or task has lost a range; ask for the offset again, and continue there.
+	Staged        *StagedPayload `protobuf:"bytes,3,opt,name=staged,proto3" json:"staged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -75,6 +79,277 @@ func (x *Message) GetPayload() []byte {
 	return nil
 }
 
+func (x *Message) GetStaged() *StagedPayload {
+	if x != nil {
+		return x.Staged
+	}
+	return nil
+}
+
+// StagedPayload names a payload that is sent in ranges.
+type StagedPayload struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Size  uint32                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
+	// The CRC-32 of the payload, as zlib and gzip compute it.
+	Checksum      uint32 `protobuf:"fixed32,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StagedPayload) Reset() {
+	*x = StagedPayload{}
+	mi := &file_furrow_v1_message_api_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StagedPayload) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StagedPayload) ProtoMessage() {}
+
+func (x *StagedPayload) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_v1_message_api_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StagedPayload.ProtoReflect.Descriptor instead.
+func (*StagedPayload) Descriptor() ([]byte, []int) {
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StagedPayload) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *StagedPayload) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+// PayloadRange is a part of the payload of a producer's next message. Without data, it asks for the offset at which to continue.
+type PayloadRange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The message's first_sequence.
+	Sequence uint64         `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Payload  *StagedPayload `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
+	Offset   uint32         `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	// At most 256 KiB.
+	Data          []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PayloadRange) Reset() {
+	*x = PayloadRange{}
+	mi := &file_furrow_v1_message_api_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PayloadRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PayloadRange) ProtoMessage() {}
+
+func (x *PayloadRange) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_v1_message_api_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PayloadRange.ProtoReflect.Descriptor instead.
+func (*PayloadRange) Descriptor() ([]byte, []int) {
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PayloadRange) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *PayloadRange) GetPayload() *StagedPayload {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
+
+func (x *PayloadRange) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *PayloadRange) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+type StagePayloadRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These are as in PublishRequest.
+	Pipeline   string  `protobuf:"bytes,1,opt,name=pipeline,proto3" json:"pipeline,omitempty"`
+	Stage      string  `protobuf:"bytes,2,opt,name=stage,proto3" json:"stage,omitempty"`
+	Producer   string  `protobuf:"bytes,3,opt,name=producer,proto3" json:"producer,omitempty"`
+	PipelineId uint64  `protobuf:"varint,4,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
+	GroupIndex *uint32 `protobuf:"varint,5,opt,name=group_index,json=groupIndex,proto3,oneof" json:"group_index,omitempty"`
+	// The key of the message.
+	Key           string        `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
+	Range         *PayloadRange `protobuf:"bytes,7,opt,name=range,proto3" json:"range,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StagePayloadRequest) Reset() {
+	*x = StagePayloadRequest{}
+	mi := &file_furrow_v1_message_api_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StagePayloadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StagePayloadRequest) ProtoMessage() {}
+
+func (x *StagePayloadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_v1_message_api_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StagePayloadRequest.ProtoReflect.Descriptor instead.
+func (*StagePayloadRequest) Descriptor() ([]byte, []int) {
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StagePayloadRequest) GetPipeline() string {
+	if x != nil {
+		return x.Pipeline
+	}
+	return ""
+}
+
+func (x *StagePayloadRequest) GetStage() string {
+	if x != nil {
+		return x.Stage
+	}
+	return ""
+}
+
+func (x *StagePayloadRequest) GetProducer() string {
+	if x != nil {
+		return x.Producer
+	}
+	return ""
+}
+
+func (x *StagePayloadRequest) GetPipelineId() uint64 {
+	if x != nil {
+		return x.PipelineId
+	}
+	return 0
+}
+
+func (x *StagePayloadRequest) GetGroupIndex() uint32 {
+	if x != nil && x.GroupIndex != nil {
+		return *x.GroupIndex
+	}
+	return 0
+}
+
+func (x *StagePayloadRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *StagePayloadRequest) GetRange() *PayloadRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+type StagePayloadResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The offset of the next range. At the size of the payload, the message can be sent.
+	StagedBytes   uint32 `protobuf:"varint,1,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StagePayloadResponse) Reset() {
+	*x = StagePayloadResponse{}
+	mi := &file_furrow_v1_message_api_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StagePayloadResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StagePayloadResponse) ProtoMessage() {}
+
+func (x *StagePayloadResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_v1_message_api_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StagePayloadResponse.ProtoReflect.Descriptor instead.
+func (*StagePayloadResponse) Descriptor() ([]byte, []int) {
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StagePayloadResponse) GetStagedBytes() uint32 {
+	if x != nil {
+		return x.StagedBytes
+	}
+	return 0
+}
+
 // Result is one committed output of a final stage, or one dead letter.
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -89,14 +364,17 @@ type Result struct {
 	// The epoch of the task instance that computed the result.
 	Epoch uint64 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Replaces key if the task emitted a key that is not valid UTF-8.
-	BinaryKey     []byte `protobuf:"bytes,8,opt,name=binary_key,json=binaryKey,proto3" json:"binary_key,omitempty"`
+	BinaryKey []byte `protobuf:"bytes,8,opt,name=binary_key,json=binaryKey,proto3" json:"binary_key,omitempty"`
+	// Only with accepts_ranges. If not zero, the size of the whole payload, of which payload is the range at payload_offset.
+	PayloadBytes  uint32 `protobuf:"varint,9,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
+	PayloadOffset uint32 `protobuf:"varint,10,opt,name=payload_offset,json=payloadOffset,proto3" json:"payload_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[1]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -108,7 +386,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[1]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -121,7 +399,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{1}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Result) GetStage() string {
@@ -180,6 +458,20 @@ func (x *Result) GetBinaryKey() []byte {
 	return nil
 }
 
+func (x *Result) GetPayloadBytes() uint32 {
+	if x != nil {
+		return x.PayloadBytes
+	}
+	return 0
+}
+
+func (x *Result) GetPayloadOffset() uint32 {
+	if x != nil {
+		return x.PayloadOffset
+	}
+	return 0
+}
+
 type PublishRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Pipeline string                 `protobuf:"bytes,1,opt,name=pipeline,proto3" json:"pipeline,omitempty"`
@@ -208,7 +500,7 @@ type PublishRequest struct {
 
 func (x *PublishRequest) Reset() {
 	*x = PublishRequest{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[2]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -220,7 +512,7 @@ func (x *PublishRequest) String() string {
 func (*PublishRequest) ProtoMessage() {}
 
 func (x *PublishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[2]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -233,7 +525,7 @@ func (x *PublishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
 func (*PublishRequest) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{2}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PublishRequest) GetPipeline() string {
@@ -313,7 +605,7 @@ type PublishResponse struct {
 
 func (x *PublishResponse) Reset() {
 	*x = PublishResponse{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[3]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -325,7 +617,7 @@ func (x *PublishResponse) String() string {
 func (*PublishResponse) ProtoMessage() {}
 
 func (x *PublishResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[3]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -338,7 +630,7 @@ func (x *PublishResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishResponse.ProtoReflect.Descriptor instead.
 func (*PublishResponse) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{3}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PublishResponse) GetAcknowledgedCount() uint32 {
@@ -390,7 +682,7 @@ type GetProducerRequest struct {
 
 func (x *GetProducerRequest) Reset() {
 	*x = GetProducerRequest{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[4]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +694,7 @@ func (x *GetProducerRequest) String() string {
 func (*GetProducerRequest) ProtoMessage() {}
 
 func (x *GetProducerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[4]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +707,7 @@ func (x *GetProducerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProducerRequest.ProtoReflect.Descriptor instead.
 func (*GetProducerRequest) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{4}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetProducerRequest) GetPipeline() string {
@@ -490,7 +782,7 @@ type GetProducerResponse struct {
 
 func (x *GetProducerResponse) Reset() {
 	*x = GetProducerResponse{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[5]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +794,7 @@ func (x *GetProducerResponse) String() string {
 func (*GetProducerResponse) ProtoMessage() {}
 
 func (x *GetProducerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[5]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +807,7 @@ func (x *GetProducerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProducerResponse.ProtoReflect.Descriptor instead.
 func (*GetProducerResponse) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{5}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetProducerResponse) GetPositions() []*ProducerPosition {
@@ -566,7 +858,7 @@ type ProducerRun struct {
 
 func (x *ProducerRun) Reset() {
 	*x = ProducerRun{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[6]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +870,7 @@ func (x *ProducerRun) String() string {
 func (*ProducerRun) ProtoMessage() {}
 
 func (x *ProducerRun) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[6]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +883,7 @@ func (x *ProducerRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProducerRun.ProtoReflect.Descriptor instead.
 func (*ProducerRun) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{6}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProducerRun) GetId() uint64 {
@@ -620,7 +912,7 @@ type ProducerPosition struct {
 
 func (x *ProducerPosition) Reset() {
 	*x = ProducerPosition{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[7]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +924,7 @@ func (x *ProducerPosition) String() string {
 func (*ProducerPosition) ProtoMessage() {}
 
 func (x *ProducerPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[7]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +937,7 @@ func (x *ProducerPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProducerPosition.ProtoReflect.Descriptor instead.
 func (*ProducerPosition) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{7}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProducerPosition) GetSequence() uint64 {
@@ -677,7 +969,7 @@ type ForgetProducerRequest struct {
 
 func (x *ForgetProducerRequest) Reset() {
 	*x = ForgetProducerRequest{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[8]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +981,7 @@ func (x *ForgetProducerRequest) String() string {
 func (*ForgetProducerRequest) ProtoMessage() {}
 
 func (x *ForgetProducerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[8]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +994,7 @@ func (x *ForgetProducerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetProducerRequest.ProtoReflect.Descriptor instead.
 func (*ForgetProducerRequest) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{8}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ForgetProducerRequest) GetPipeline() string {
@@ -755,7 +1047,7 @@ type ForgetProducerResponse struct {
 
 func (x *ForgetProducerResponse) Reset() {
 	*x = ForgetProducerResponse{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[9]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +1059,7 @@ func (x *ForgetProducerResponse) String() string {
 func (*ForgetProducerResponse) ProtoMessage() {}
 
 func (x *ForgetProducerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[9]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +1072,7 @@ func (x *ForgetProducerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetProducerResponse.ProtoReflect.Descriptor instead.
 func (*ForgetProducerResponse) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{9}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{13}
 }
 
 type FetchRequest struct {
@@ -804,7 +1096,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[10]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +1108,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[10]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +1121,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{10}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FetchRequest) GetPipeline() string {
@@ -906,7 +1198,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[11]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +1210,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[11]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +1223,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{11}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FetchResponse) GetResults() []*Result {
@@ -989,7 +1281,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[12]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1293,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[12]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1306,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{12}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Cursor) GetStage() string {
@@ -1073,7 +1365,7 @@ type AcknowledgeRequest struct {
 
 func (x *AcknowledgeRequest) Reset() {
 	*x = AcknowledgeRequest{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[13]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1377,7 @@ func (x *AcknowledgeRequest) String() string {
 func (*AcknowledgeRequest) ProtoMessage() {}
 
 func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[13]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1390,7 @@ func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRequest.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRequest) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{13}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AcknowledgeRequest) GetPipeline() string {
@@ -1144,7 +1436,7 @@ type AcknowledgeResponse struct {
 
 func (x *AcknowledgeResponse) Reset() {
 	*x = AcknowledgeResponse{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[14]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1448,7 @@ func (x *AcknowledgeResponse) String() string {
 func (*AcknowledgeResponse) ProtoMessage() {}
 
 func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[14]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1461,7 @@ func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeResponse.ProtoReflect.Descriptor instead.
 func (*AcknowledgeResponse) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{14}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{18}
 }
 
 type DeleteConsumerRequest struct {
@@ -1189,7 +1481,7 @@ type DeleteConsumerRequest struct {
 
 func (x *DeleteConsumerRequest) Reset() {
 	*x = DeleteConsumerRequest{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[15]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1493,7 @@ func (x *DeleteConsumerRequest) String() string {
 func (*DeleteConsumerRequest) ProtoMessage() {}
 
 func (x *DeleteConsumerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[15]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1506,7 @@ func (x *DeleteConsumerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteConsumerRequest.ProtoReflect.Descriptor instead.
 func (*DeleteConsumerRequest) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{15}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DeleteConsumerRequest) GetPipeline() string {
@@ -1269,7 +1561,7 @@ type DeleteConsumerResponse struct {
 
 func (x *DeleteConsumerResponse) Reset() {
 	*x = DeleteConsumerResponse{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[16]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1573,7 @@ func (x *DeleteConsumerResponse) String() string {
 func (*DeleteConsumerResponse) ProtoMessage() {}
 
 func (x *DeleteConsumerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[16]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1586,7 @@ func (x *DeleteConsumerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteConsumerResponse.ProtoReflect.Descriptor instead.
 func (*DeleteConsumerResponse) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{16}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DeleteConsumerResponse) GetScope() *DeletionScope {
@@ -1318,7 +1610,7 @@ type DeletionScope struct {
 
 func (x *DeletionScope) Reset() {
 	*x = DeletionScope{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[17]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1622,7 @@ func (x *DeletionScope) String() string {
 func (*DeletionScope) ProtoMessage() {}
 
 func (x *DeletionScope) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[17]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1635,7 @@ func (x *DeletionScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletionScope.ProtoReflect.Descriptor instead.
 func (*DeletionScope) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{17}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DeletionScope) GetLogIndexes() map[uint64]uint64 {
@@ -1373,6 +1665,8 @@ type Route struct {
 	SpareAddress string `protobuf:"bytes,4,opt,name=spare_address,json=spareAddress,proto3" json:"spare_address,omitempty"`
 	// The fleet is a mesh of several cells, so a client gains from knowing its own. See Locate.
 	HasCells bool `protobuf:"varint,110,opt,name=has_cells,json=hasCells,proto3" json:"has_cells,omitempty"`
+	// The cluster accepts PublishStreamRequest.range.
+	AcceptsRanges bool `protobuf:"varint,240,opt,name=accepts_ranges,json=acceptsRanges,proto3" json:"accepts_ranges,omitempty"`
 	// As in DiscoverResponse.
 	FailureTimeoutMs uint32 `protobuf:"varint,160,opt,name=failure_timeout_ms,json=failureTimeoutMs,proto3" json:"failure_timeout_ms,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1381,7 +1675,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[18]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1687,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[18]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1700,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{18}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Route) GetPreferredAddress() string {
@@ -1444,6 +1738,13 @@ func (x *Route) GetHasCells() bool {
 	return false
 }
 
+func (x *Route) GetAcceptsRanges() bool {
+	if x != nil {
+		return x.AcceptsRanges
+	}
+	return false
+}
+
 func (x *Route) GetFailureTimeoutMs() uint32 {
 	if x != nil {
 		return x.FailureTimeoutMs
@@ -1467,7 +1768,7 @@ type TaskReference struct {
 
 func (x *TaskReference) Reset() {
 	*x = TaskReference{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[19]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1780,7 @@ func (x *TaskReference) String() string {
 func (*TaskReference) ProtoMessage() {}
 
 func (x *TaskReference) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[19]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1793,7 @@ func (x *TaskReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskReference.ProtoReflect.Descriptor instead.
 func (*TaskReference) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{19}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TaskReference) GetPipelineId() uint64 {
@@ -1540,6 +1841,8 @@ type PublishStreamRequest struct {
 	Messages []*Message        `protobuf:"bytes,4,rep,name=messages,proto3" json:"messages,omitempty"`
 	// As in PublishRequest.
 	RunId uint64 `protobuf:"varint,5,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// Replaces messages. A staged message may follow its last range at once.
+	Range *PayloadRange `protobuf:"bytes,240,opt,name=range,proto3" json:"range,omitempty"`
 	// LocateResponse.client_cell, if the client knows it. The pipeline runs near most of the published bytes.
 	ClientCell string `protobuf:"bytes,110,opt,name=client_cell,json=clientCell,proto3" json:"client_cell,omitempty"`
 	// Set in the first request only. The node then spaces its keepalives by a third of Route.failure_timeout_ms, if that is
@@ -1551,7 +1854,7 @@ type PublishStreamRequest struct {
 
 func (x *PublishStreamRequest) Reset() {
 	*x = PublishStreamRequest{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[20]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1866,7 @@ func (x *PublishStreamRequest) String() string {
 func (*PublishStreamRequest) ProtoMessage() {}
 
 func (x *PublishStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[20]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1879,7 @@ func (x *PublishStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishStreamRequest.ProtoReflect.Descriptor instead.
 func (*PublishStreamRequest) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{20}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PublishStreamRequest) GetTask() *TaskReference {
@@ -1614,6 +1917,13 @@ func (x *PublishStreamRequest) GetRunId() uint64 {
 	return 0
 }
 
+func (x *PublishStreamRequest) GetRange() *PayloadRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
 func (x *PublishStreamRequest) GetClientCell() string {
 	if x != nil {
 		return x.ClientCell
@@ -1636,14 +1946,17 @@ type PublishStreamResponse struct {
 	AcknowledgedSequence uint64 `protobuf:"varint,2,opt,name=acknowledged_sequence,json=acknowledgedSequence,proto3" json:"acknowledged_sequence,omitempty"`
 	// The committed position of the producer, at or after acknowledged_sequence. The committed messages are the client's
 	// own only if those yield this position.
-	Stored        *ProducerPosition `protobuf:"bytes,3,opt,name=stored,proto3" json:"stored,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stored *ProducerPosition `protobuf:"bytes,3,opt,name=stored,proto3" json:"stored,omitempty"`
+	// If staged_sequence is not zero, the next range of that message should start at staged_bytes or later.
+	StagedSequence uint64 `protobuf:"varint,240,opt,name=staged_sequence,json=stagedSequence,proto3" json:"staged_sequence,omitempty"`
+	StagedBytes    uint32 `protobuf:"varint,241,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PublishStreamResponse) Reset() {
 	*x = PublishStreamResponse{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[21]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1968,7 @@ func (x *PublishStreamResponse) String() string {
 func (*PublishStreamResponse) ProtoMessage() {}
 
 func (x *PublishStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[21]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1981,7 @@ func (x *PublishStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishStreamResponse.ProtoReflect.Descriptor instead.
 func (*PublishStreamResponse) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{21}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PublishStreamResponse) GetRoute() *Route {
@@ -1692,6 +2005,20 @@ func (x *PublishStreamResponse) GetStored() *ProducerPosition {
 	return nil
 }
 
+func (x *PublishStreamResponse) GetStagedSequence() uint64 {
+	if x != nil {
+		return x.StagedSequence
+	}
+	return 0
+}
+
+func (x *PublishStreamResponse) GetStagedBytes() uint32 {
+	if x != nil {
+		return x.StagedBytes
+	}
+	return 0
+}
+
 type ConsumeStreamRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// task, consumer, dead_letters and after_sequence are set in the first request only.
@@ -1711,6 +2038,11 @@ type ConsumeStreamRequest struct {
 	ReceivedEpoch uint64 `protobuf:"varint,8,opt,name=received_epoch,json=receivedEpoch,proto3" json:"received_epoch,omitempty"`
 	// Set in the first request only.
 	Scope ConsumerScope `protobuf:"varint,60,opt,name=scope,proto3,enum=furrow.v1.ConsumerScope" json:"scope,omitempty"`
+	// Set in the first request only: a large result may arrive as consecutive ranges, and its first resume_offset bytes may be
+	// omitted if it is the stream's first result and has resume_sequence.
+	AcceptsRanges  bool   `protobuf:"varint,240,opt,name=accepts_ranges,json=acceptsRanges,proto3" json:"accepts_ranges,omitempty"`
+	ResumeSequence uint64 `protobuf:"varint,241,opt,name=resume_sequence,json=resumeSequence,proto3" json:"resume_sequence,omitempty"`
+	ResumeOffset   uint32 `protobuf:"varint,242,opt,name=resume_offset,json=resumeOffset,proto3" json:"resume_offset,omitempty"`
 	// LocateResponse.client_cell, if the client knows it. Routes then name a replica near it.
 	ClientCell string `protobuf:"bytes,110,opt,name=client_cell,json=clientCell,proto3" json:"client_cell,omitempty"`
 	// As in PublishStreamRequest.
@@ -1721,7 +2053,7 @@ type ConsumeStreamRequest struct {
 
 func (x *ConsumeStreamRequest) Reset() {
 	*x = ConsumeStreamRequest{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[22]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +2065,7 @@ func (x *ConsumeStreamRequest) String() string {
 func (*ConsumeStreamRequest) ProtoMessage() {}
 
 func (x *ConsumeStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[22]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +2078,7 @@ func (x *ConsumeStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumeStreamRequest.ProtoReflect.Descriptor instead.
 func (*ConsumeStreamRequest) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{22}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ConsumeStreamRequest) GetTask() *TaskReference {
@@ -1812,6 +2144,27 @@ func (x *ConsumeStreamRequest) GetScope() ConsumerScope {
 	return ConsumerScope_CONSUMER_SCOPE_UNSPECIFIED
 }
 
+func (x *ConsumeStreamRequest) GetAcceptsRanges() bool {
+	if x != nil {
+		return x.AcceptsRanges
+	}
+	return false
+}
+
+func (x *ConsumeStreamRequest) GetResumeSequence() uint64 {
+	if x != nil {
+		return x.ResumeSequence
+	}
+	return 0
+}
+
+func (x *ConsumeStreamRequest) GetResumeOffset() uint32 {
+	if x != nil {
+		return x.ResumeOffset
+	}
+	return 0
+}
+
 func (x *ConsumeStreamRequest) GetClientCell() string {
 	if x != nil {
 		return x.ClientCell
@@ -1851,7 +2204,7 @@ type ConsumeStreamResponse struct {
 
 func (x *ConsumeStreamResponse) Reset() {
 	*x = ConsumeStreamResponse{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[23]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +2216,7 @@ func (x *ConsumeStreamResponse) String() string {
 func (*ConsumeStreamResponse) ProtoMessage() {}
 
 func (x *ConsumeStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[23]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +2229,7 @@ func (x *ConsumeStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumeStreamResponse.ProtoReflect.Descriptor instead.
 func (*ConsumeStreamResponse) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{23}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ConsumeStreamResponse) GetRoute() *Route {
@@ -1946,10 +2299,32 @@ var File_furrow_v1_message_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfurrow/v1/message_api.proto\x12\tfurrow.v1\x1a\x1efurrow/v1/consumer_scope.proto\x1a\x18furrow/v1/pipeline.proto\"5\n" +
+	"\x1bfurrow/v1/message_api.proto\x12\tfurrow.v1\x1a\x1efurrow/v1/consumer_scope.proto\x1a\x18furrow/v1/pipeline.proto\"g\n" +
 	"\aMessage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayload\"\xc9\x01\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\x120\n" +
+	"\x06staged\x18\x03 \x01(\v2\x18.furrow.v1.StagedPayloadR\x06staged\"?\n" +
+	"\rStagedPayload\x12\x12\n" +
+	"\x04size\x18\x01 \x01(\rR\x04size\x12\x1a\n" +
+	"\bchecksum\x18\x02 \x01(\aR\bchecksum\"\x8a\x01\n" +
+	"\fPayloadRange\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x122\n" +
+	"\apayload\x18\x02 \x01(\v2\x18.furrow.v1.StagedPayloadR\apayload\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xfb\x01\n" +
+	"\x13StagePayloadRequest\x12\x1a\n" +
+	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x14\n" +
+	"\x05stage\x18\x02 \x01(\tR\x05stage\x12\x1a\n" +
+	"\bproducer\x18\x03 \x01(\tR\bproducer\x12\x1f\n" +
+	"\vpipeline_id\x18\x04 \x01(\x04R\n" +
+	"pipelineId\x12$\n" +
+	"\vgroup_index\x18\x05 \x01(\rH\x00R\n" +
+	"groupIndex\x88\x01\x01\x12\x10\n" +
+	"\x03key\x18\x06 \x01(\tR\x03key\x12-\n" +
+	"\x05range\x18\a \x01(\v2\x17.furrow.v1.PayloadRangeR\x05rangeB\x0e\n" +
+	"\f_group_index\"9\n" +
+	"\x14StagePayloadResponse\x12!\n" +
+	"\fstaged_bytes\x18\x01 \x01(\rR\vstagedBytes\"\x95\x02\n" +
 	"\x06Result\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x1a\n" +
@@ -1959,7 +2334,10 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\apayload\x18\x06 \x01(\fR\apayload\x12\x14\n" +
 	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
-	"binary_key\x18\b \x01(\fR\tbinaryKey\"\xdf\x02\n" +
+	"binary_key\x18\b \x01(\fR\tbinaryKey\x12#\n" +
+	"\rpayload_bytes\x18\t \x01(\rR\fpayloadBytes\x12%\n" +
+	"\x0epayload_offset\x18\n" +
+	" \x01(\rR\rpayloadOffset\"\xdf\x02\n" +
 	"\x0ePublishRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\tR\x05stage\x12.\n" +
@@ -2079,14 +2457,15 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\x0edeleted_groups\x18\xb4\x01 \x03(\rR\rdeletedGroups\x1a=\n" +
 	"\x0fLogIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf1\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x99\x02\n" +
 	"\x05Route\x12+\n" +
 	"\x11preferred_address\x18\x01 \x01(\tR\x10preferredAddress\x12)\n" +
 	"\x10fallback_address\x18\x02 \x01(\tR\x0ffallbackAddress\x12\x1f\n" +
 	"\vis_detached\x18\x03 \x01(\bR\n" +
 	"isDetached\x12#\n" +
 	"\rspare_address\x18\x04 \x01(\tR\fspareAddress\x12\x1b\n" +
-	"\thas_cells\x18n \x01(\bR\bhasCells\x12-\n" +
+	"\thas_cells\x18n \x01(\bR\bhasCells\x12&\n" +
+	"\x0eaccepts_ranges\x18\xf0\x01 \x01(\bR\racceptsRanges\x12-\n" +
 	"\x12failure_timeout_ms\x18\xa0\x01 \x01(\rR\x10failureTimeoutMs\"\xc3\x01\n" +
 	"\rTaskReference\x12\x1f\n" +
 	"\vpipeline_id\x18\x01 \x01(\x04R\n" +
@@ -2096,20 +2475,23 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\vgroup_index\x18< \x01(\rH\x00R\n" +
 	"groupIndex\x88\x01\x01\x12'\n" +
 	"\x0flayout_revision\x18= \x01(\x04R\x0elayoutRevisionB\x0e\n" +
-	"\f_group_index\"\xba\x02\n" +
+	"\f_group_index\"\xea\x02\n" +
 	"\x14PublishStreamRequest\x12,\n" +
 	"\x04task\x18\x01 \x01(\v2\x18.furrow.v1.TaskReferenceR\x04task\x12\x1a\n" +
 	"\bproducer\x18\x02 \x01(\tR\bproducer\x127\n" +
 	"\bprevious\x18\x03 \x01(\v2\x1b.furrow.v1.ProducerPositionR\bprevious\x12.\n" +
 	"\bmessages\x18\x04 \x03(\v2\x12.furrow.v1.MessageR\bmessages\x12\x15\n" +
-	"\x06run_id\x18\x05 \x01(\x04R\x05runId\x12\x1f\n" +
+	"\x06run_id\x18\x05 \x01(\x04R\x05runId\x12.\n" +
+	"\x05range\x18\xf0\x01 \x01(\v2\x17.furrow.v1.PayloadRangeR\x05range\x12\x1f\n" +
 	"\vclient_cell\x18n \x01(\tR\n" +
 	"clientCell\x127\n" +
-	"\x17follows_failure_timeout\x18\xa0\x01 \x01(\bR\x15followsFailureTimeout\"\xa9\x01\n" +
+	"\x17follows_failure_timeout\x18\xa0\x01 \x01(\bR\x15followsFailureTimeout\"\xf7\x01\n" +
 	"\x15PublishStreamResponse\x12&\n" +
 	"\x05route\x18\x01 \x01(\v2\x10.furrow.v1.RouteR\x05route\x123\n" +
 	"\x15acknowledged_sequence\x18\x02 \x01(\x04R\x14acknowledgedSequence\x123\n" +
-	"\x06stored\x18\x03 \x01(\v2\x1b.furrow.v1.ProducerPositionR\x06stored\"\xec\x03\n" +
+	"\x06stored\x18\x03 \x01(\v2\x1b.furrow.v1.ProducerPositionR\x06stored\x12(\n" +
+	"\x0fstaged_sequence\x18\xf0\x01 \x01(\x04R\x0estagedSequence\x12\"\n" +
+	"\fstaged_bytes\x18\xf1\x01 \x01(\rR\vstagedBytes\"\xe4\x04\n" +
 	"\x14ConsumeStreamRequest\x12,\n" +
 	"\x04task\x18\x01 \x01(\v2\x18.furrow.v1.TaskReferenceR\x04task\x12\x1a\n" +
 	"\bconsumer\x18\x02 \x01(\tR\bconsumer\x12!\n" +
@@ -2119,7 +2501,10 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\x14acknowledge_sequence\x18\x06 \x01(\x04R\x13acknowledgeSequence\x12!\n" +
 	"\fcursor_index\x18\a \x01(\x04R\vcursorIndex\x12%\n" +
 	"\x0ereceived_epoch\x18\b \x01(\x04R\rreceivedEpoch\x12.\n" +
-	"\x05scope\x18< \x01(\x0e2\x18.furrow.v1.ConsumerScopeR\x05scope\x12\x1f\n" +
+	"\x05scope\x18< \x01(\x0e2\x18.furrow.v1.ConsumerScopeR\x05scope\x12&\n" +
+	"\x0eaccepts_ranges\x18\xf0\x01 \x01(\bR\racceptsRanges\x12(\n" +
+	"\x0fresume_sequence\x18\xf1\x01 \x01(\x04R\x0eresumeSequence\x12$\n" +
+	"\rresume_offset\x18\xf2\x01 \x01(\rR\fresumeOffset\x12\x1f\n" +
 	"\vclient_cell\x18n \x01(\tR\n" +
 	"clientCell\x127\n" +
 	"\x17follows_failure_timeout\x18\xa0\x01 \x01(\bR\x15followsFailureTimeoutB\x11\n" +
@@ -2147,68 +2532,76 @@ func file_furrow_v1_message_api_proto_rawDescGZIP() []byte {
 	return file_furrow_v1_message_api_proto_rawDescData
 }
 
-var file_furrow_v1_message_api_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_furrow_v1_message_api_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_furrow_v1_message_api_proto_goTypes = []any{
 	(*Message)(nil),                // 0: furrow.v1.Message
-	(*Result)(nil),                 // 1: furrow.v1.Result
-	(*PublishRequest)(nil),         // 2: furrow.v1.PublishRequest
-	(*PublishResponse)(nil),        // 3: furrow.v1.PublishResponse
-	(*GetProducerRequest)(nil),     // 4: furrow.v1.GetProducerRequest
-	(*GetProducerResponse)(nil),    // 5: furrow.v1.GetProducerResponse
-	(*ProducerRun)(nil),            // 6: furrow.v1.ProducerRun
-	(*ProducerPosition)(nil),       // 7: furrow.v1.ProducerPosition
-	(*ForgetProducerRequest)(nil),  // 8: furrow.v1.ForgetProducerRequest
-	(*ForgetProducerResponse)(nil), // 9: furrow.v1.ForgetProducerResponse
-	(*FetchRequest)(nil),           // 10: furrow.v1.FetchRequest
-	(*FetchResponse)(nil),          // 11: furrow.v1.FetchResponse
-	(*Cursor)(nil),                 // 12: furrow.v1.Cursor
-	(*AcknowledgeRequest)(nil),     // 13: furrow.v1.AcknowledgeRequest
-	(*AcknowledgeResponse)(nil),    // 14: furrow.v1.AcknowledgeResponse
-	(*DeleteConsumerRequest)(nil),  // 15: furrow.v1.DeleteConsumerRequest
-	(*DeleteConsumerResponse)(nil), // 16: furrow.v1.DeleteConsumerResponse
-	(*DeletionScope)(nil),          // 17: furrow.v1.DeletionScope
-	(*Route)(nil),                  // 18: furrow.v1.Route
-	(*TaskReference)(nil),          // 19: furrow.v1.TaskReference
-	(*PublishStreamRequest)(nil),   // 20: furrow.v1.PublishStreamRequest
-	(*PublishStreamResponse)(nil),  // 21: furrow.v1.PublishStreamResponse
-	(*ConsumeStreamRequest)(nil),   // 22: furrow.v1.ConsumeStreamRequest
-	(*ConsumeStreamResponse)(nil),  // 23: furrow.v1.ConsumeStreamResponse
-	nil,                            // 24: furrow.v1.FetchRequest.CursorIndexesEntry
-	nil,                            // 25: furrow.v1.FetchResponse.CursorIndexesEntry
-	nil,                            // 26: furrow.v1.FetchResponse.MissedCountsEntry
-	nil,                            // 27: furrow.v1.DeletionScope.LogIndexesEntry
-	(ConsumerScope)(0),             // 28: furrow.v1.ConsumerScope
-	(*PipelineLayout)(nil),         // 29: furrow.v1.PipelineLayout
+	(*StagedPayload)(nil),          // 1: furrow.v1.StagedPayload
+	(*PayloadRange)(nil),           // 2: furrow.v1.PayloadRange
+	(*StagePayloadRequest)(nil),    // 3: furrow.v1.StagePayloadRequest
+	(*StagePayloadResponse)(nil),   // 4: furrow.v1.StagePayloadResponse
+	(*Result)(nil),                 // 5: furrow.v1.Result
+	(*PublishRequest)(nil),         // 6: furrow.v1.PublishRequest
+	(*PublishResponse)(nil),        // 7: furrow.v1.PublishResponse
+	(*GetProducerRequest)(nil),     // 8: furrow.v1.GetProducerRequest
+	(*GetProducerResponse)(nil),    // 9: furrow.v1.GetProducerResponse
+	(*ProducerRun)(nil),            // 10: furrow.v1.ProducerRun
+	(*ProducerPosition)(nil),       // 11: furrow.v1.ProducerPosition
+	(*ForgetProducerRequest)(nil),  // 12: furrow.v1.ForgetProducerRequest
+	(*ForgetProducerResponse)(nil), // 13: furrow.v1.ForgetProducerResponse
+	(*FetchRequest)(nil),           // 14: furrow.v1.FetchRequest
+	(*FetchResponse)(nil),          // 15: furrow.v1.FetchResponse
+	(*Cursor)(nil),                 // 16: furrow.v1.Cursor
+	(*AcknowledgeRequest)(nil),     // 17: furrow.v1.AcknowledgeRequest
+	(*AcknowledgeResponse)(nil),    // 18: furrow.v1.AcknowledgeResponse
+	(*DeleteConsumerRequest)(nil),  // 19: furrow.v1.DeleteConsumerRequest
+	(*DeleteConsumerResponse)(nil), // 20: furrow.v1.DeleteConsumerResponse
+	(*DeletionScope)(nil),          // 21: furrow.v1.DeletionScope
+	(*Route)(nil),                  // 22: furrow.v1.Route
+	(*TaskReference)(nil),          // 23: furrow.v1.TaskReference
+	(*PublishStreamRequest)(nil),   // 24: furrow.v1.PublishStreamRequest
+	(*PublishStreamResponse)(nil),  // 25: furrow.v1.PublishStreamResponse
+	(*ConsumeStreamRequest)(nil),   // 26: furrow.v1.ConsumeStreamRequest
+	(*ConsumeStreamResponse)(nil),  // 27: furrow.v1.ConsumeStreamResponse
+	nil,                            // 28: furrow.v1.FetchRequest.CursorIndexesEntry
+	nil,                            // 29: furrow.v1.FetchResponse.CursorIndexesEntry
+	nil,                            // 30: furrow.v1.FetchResponse.MissedCountsEntry
+	nil,                            // 31: furrow.v1.DeletionScope.LogIndexesEntry
+	(ConsumerScope)(0),             // 32: furrow.v1.ConsumerScope
+	(*PipelineLayout)(nil),         // 33: furrow.v1.PipelineLayout
 }
 var file_furrow_v1_message_api_proto_depIdxs = []int32{
-	0,  // 0: furrow.v1.PublishRequest.messages:type_name -> furrow.v1.Message
-	7,  // 1: furrow.v1.PublishResponse.position:type_name -> furrow.v1.ProducerPosition
-	7,  // 2: furrow.v1.GetProducerResponse.positions:type_name -> furrow.v1.ProducerPosition
-	6,  // 3: furrow.v1.GetProducerResponse.runs:type_name -> furrow.v1.ProducerRun
-	24, // 4: furrow.v1.FetchRequest.cursor_indexes:type_name -> furrow.v1.FetchRequest.CursorIndexesEntry
-	1,  // 5: furrow.v1.FetchResponse.results:type_name -> furrow.v1.Result
-	12, // 6: furrow.v1.FetchResponse.cursors:type_name -> furrow.v1.Cursor
-	25, // 7: furrow.v1.FetchResponse.cursor_indexes:type_name -> furrow.v1.FetchResponse.CursorIndexesEntry
-	26, // 8: furrow.v1.FetchResponse.missed_counts:type_name -> furrow.v1.FetchResponse.MissedCountsEntry
-	12, // 9: furrow.v1.AcknowledgeRequest.cursors:type_name -> furrow.v1.Cursor
-	17, // 10: furrow.v1.DeleteConsumerRequest.scope:type_name -> furrow.v1.DeletionScope
-	17, // 11: furrow.v1.DeleteConsumerResponse.scope:type_name -> furrow.v1.DeletionScope
-	27, // 12: furrow.v1.DeletionScope.log_indexes:type_name -> furrow.v1.DeletionScope.LogIndexesEntry
-	19, // 13: furrow.v1.PublishStreamRequest.task:type_name -> furrow.v1.TaskReference
-	7,  // 14: furrow.v1.PublishStreamRequest.previous:type_name -> furrow.v1.ProducerPosition
-	0,  // 15: furrow.v1.PublishStreamRequest.messages:type_name -> furrow.v1.Message
-	18, // 16: furrow.v1.PublishStreamResponse.route:type_name -> furrow.v1.Route
-	7,  // 17: furrow.v1.PublishStreamResponse.stored:type_name -> furrow.v1.ProducerPosition
-	19, // 18: furrow.v1.ConsumeStreamRequest.task:type_name -> furrow.v1.TaskReference
-	28, // 19: furrow.v1.ConsumeStreamRequest.scope:type_name -> furrow.v1.ConsumerScope
-	18, // 20: furrow.v1.ConsumeStreamResponse.route:type_name -> furrow.v1.Route
-	1,  // 21: furrow.v1.ConsumeStreamResponse.results:type_name -> furrow.v1.Result
-	29, // 22: furrow.v1.ConsumeStreamResponse.layout:type_name -> furrow.v1.PipelineLayout
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	1,  // 0: furrow.v1.Message.staged:type_name -> furrow.v1.StagedPayload
+	1,  // 1: furrow.v1.PayloadRange.payload:type_name -> furrow.v1.StagedPayload
+	2,  // 2: furrow.v1.StagePayloadRequest.range:type_name -> furrow.v1.PayloadRange
+	0,  // 3: furrow.v1.PublishRequest.messages:type_name -> furrow.v1.Message
+	11, // 4: furrow.v1.PublishResponse.position:type_name -> furrow.v1.ProducerPosition
+	11, // 5: furrow.v1.GetProducerResponse.positions:type_name -> furrow.v1.ProducerPosition
+	10, // 6: furrow.v1.GetProducerResponse.runs:type_name -> furrow.v1.ProducerRun
+	28, // 7: furrow.v1.FetchRequest.cursor_indexes:type_name -> furrow.v1.FetchRequest.CursorIndexesEntry
+	5,  // 8: furrow.v1.FetchResponse.results:type_name -> furrow.v1.Result
+	16, // 9: furrow.v1.FetchResponse.cursors:type_name -> furrow.v1.Cursor
+	29, // 10: furrow.v1.FetchResponse.cursor_indexes:type_name -> furrow.v1.FetchResponse.CursorIndexesEntry
+	30, // 11: furrow.v1.FetchResponse.missed_counts:type_name -> furrow.v1.FetchResponse.MissedCountsEntry
+	16, // 12: furrow.v1.AcknowledgeRequest.cursors:type_name -> furrow.v1.Cursor
+	21, // 13: furrow.v1.DeleteConsumerRequest.scope:type_name -> furrow.v1.DeletionScope
+	21, // 14: furrow.v1.DeleteConsumerResponse.scope:type_name -> furrow.v1.DeletionScope
+	31, // 15: furrow.v1.DeletionScope.log_indexes:type_name -> furrow.v1.DeletionScope.LogIndexesEntry
+	23, // 16: furrow.v1.PublishStreamRequest.task:type_name -> furrow.v1.TaskReference
+	11, // 17: furrow.v1.PublishStreamRequest.previous:type_name -> furrow.v1.ProducerPosition
+	0,  // 18: furrow.v1.PublishStreamRequest.messages:type_name -> furrow.v1.Message
+	2,  // 19: furrow.v1.PublishStreamRequest.range:type_name -> furrow.v1.PayloadRange
+	22, // 20: furrow.v1.PublishStreamResponse.route:type_name -> furrow.v1.Route
+	11, // 21: furrow.v1.PublishStreamResponse.stored:type_name -> furrow.v1.ProducerPosition
+	23, // 22: furrow.v1.ConsumeStreamRequest.task:type_name -> furrow.v1.TaskReference
+	32, // 23: furrow.v1.ConsumeStreamRequest.scope:type_name -> furrow.v1.ConsumerScope
+	22, // 24: furrow.v1.ConsumeStreamResponse.route:type_name -> furrow.v1.Route
+	5,  // 25: furrow.v1.ConsumeStreamResponse.results:type_name -> furrow.v1.Result
+	33, // 26: furrow.v1.ConsumeStreamResponse.layout:type_name -> furrow.v1.PipelineLayout
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_message_api_proto_init() }
@@ -2218,19 +2611,20 @@ func file_furrow_v1_message_api_proto_init() {
 	}
 	file_furrow_v1_consumer_scope_proto_init()
 	file_furrow_v1_pipeline_proto_init()
-	file_furrow_v1_message_api_proto_msgTypes[2].OneofWrappers = []any{}
-	file_furrow_v1_message_api_proto_msgTypes[4].OneofWrappers = []any{}
-	file_furrow_v1_message_api_proto_msgTypes[5].OneofWrappers = []any{}
+	file_furrow_v1_message_api_proto_msgTypes[3].OneofWrappers = []any{}
+	file_furrow_v1_message_api_proto_msgTypes[6].OneofWrappers = []any{}
 	file_furrow_v1_message_api_proto_msgTypes[8].OneofWrappers = []any{}
-	file_furrow_v1_message_api_proto_msgTypes[19].OneofWrappers = []any{}
-	file_furrow_v1_message_api_proto_msgTypes[22].OneofWrappers = []any{}
+	file_furrow_v1_message_api_proto_msgTypes[9].OneofWrappers = []any{}
+	file_furrow_v1_message_api_proto_msgTypes[12].OneofWrappers = []any{}
+	file_furrow_v1_message_api_proto_msgTypes[23].OneofWrappers = []any{}
+	file_furrow_v1_message_api_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_v1_message_api_proto_rawDesc), len(file_furrow_v1_message_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

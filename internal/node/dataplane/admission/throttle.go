@@ -3,12 +3,14 @@ package admission
 import (
 	"time"
 
+	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
 	"furrow.example/furrow/internal/node/dataplane/replog"
 	"furrow.example/furrow/internal/node/dataplane/taskenv"
 	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/task"
 )
 
 // Throttle stops a task whose log is at its quota. Its unconsumed inputs then stop the upstream tasks in the same way,
@@ -120,6 +122,24 @@ func (t *Throttle) LimitStepCount(stepCount int) int {
 
 func (t *Throttle) countRequiredBytes(inputBytes, stepBytes int64) int64 {
 	return t.stage.CountRequiredBytes(inputBytes, stepBytes, t.Retention.GetCheckpointBytes()+t.countSpareBytes())
+}
+
+// CheckPayloadSize returns TOO_LARGE if a step on an input of payloadBytes would not fit on empty disks.
+func (t *Throttle) CheckPayloadSize(payloadBytes int64) error {
+	requiredBytes, capacityBytes := t.stage.CountRequiredBytes(payloadBytes, payloadBytes, 0), t.Log.MeasureDiskSpace().CapacityBytes
+	if payloadBytes <= task.MaxInlineBytes { // Such a message waits for the space that other programs have taken.
+		capacityBytes = max(capacityBytes, t.Env.Store.Usage().MaxCapacityBytes)
+	}
+	if !t.Env.IsLogOpen || requiredBytes <= capacityBytes {
+		return nil
+	}
+	return errcode.New(errcode.TooLarge, "payload has %d bytes and needs %d bytes of disk space, limit %d on the smallest disk of %s",
+		payloadBytes, requiredBytes, capacityBytes, t.Env.DescribeTask(t.Env.ID))
+}
+
+// HasAmpleSpace reports whether byteCount may be logged ahead of a step, without a risk that the step then waits for that space.
+func (t *Throttle) HasAmpleSpace(byteCount int64) bool {
+	return t.Env.IsLogOpen && !t.isBlocked && 4*byteCount <= t.Log.MeasureDiskSpace().QuotaBytes
 }
 
 // mayUseReserve reports whether a step that requires more than the free space may use the reserves of the stores.

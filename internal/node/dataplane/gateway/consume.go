@@ -30,6 +30,20 @@ type Result struct {
 	Payload  []byte
 	// Epoch is the epoch of the instance that emitted the result.
 	Epoch uint64
+	// PayloadBytes, if not 0, is the size of a payload of which Payload is only the range at PayloadOffset. See RangeOptions.
+	PayloadBytes, PayloadOffset uint32
+}
+
+// IsComplete is false for a range of a payload that is not the last.
+func (r Result) IsComplete() bool { return int(r.PayloadOffset)+len(r.Payload) >= int(r.PayloadBytes) }
+
+// RangeOptions lets a Subscription pass on a large result without holding all of it.
+type RangeOptions struct {
+	// AcceptsRanges allows several Results for one payload.
+	AcceptsRanges bool
+	// The first ResumeOffset bytes may be omitted if the first result has ResumeSequence.
+	ResumeSequence uint64
+	ResumeOffset   uint32
 }
 
 // Size returns the credit that the result uses until it is passed to Subscription.Release.
@@ -63,6 +77,8 @@ type Subscription struct {
 	WindowBytes int
 	// IsDeferred may be set until the cursor is open. If results are waiting then, none is transferred before Resume.
 	IsDeferred bool
+	// RangeOptions may be set until then too.
+	RangeOptions
 
 	control     proxy.Control
 	task        ident.TaskID
@@ -193,6 +209,7 @@ func (s *Subscription) receiveBatch(batch proxy.Batch) {
 		for index, message := range batch.Messages {
 			id := s.idPrefix.FormatID(message.Sequence, message.Epoch)
 			results[index] = Result{Sequence: message.Sequence, ID: id, Key: message.Key, Payload: message.Payload, Epoch: message.Epoch}
+			results[index].PayloadBytes, results[index].PayloadOffset = message.PayloadBytes, message.PayloadOffset
 		}
 		s.endSequence = max(s.endSequence, s.transfer.stream.EndSequence())
 		s.deliver(results, s.endSequence, nil)

@@ -18,6 +18,9 @@ const requestBytes = 256 << 10
 type Message struct {
 	Key     string
 	Payload []byte
+	// Staged, if not zero, replaces Payload by one that StageRange has sent. The message must be the only one of its call,
+	// which fails with UNAVAILABLE if the task lacks a part of it.
+	Staged StagedPayload
 	// ClientHash and ClientSequence are those of steplogpb.Producer. Only a spool sets them.
 	ClientHash     uint32
 	ClientSequence uint64
@@ -33,11 +36,15 @@ type ProducerPosition struct {
 	Hash uint64
 	// RequestStart is the position before the request of that message, if that had Batch.StoresStart.
 	RequestStart *ProducerPosition
+	// StagedHash is the producerhash.IdentifyStaged of that message if it was staged, and otherwise 0.
+	StagedHash uint64
 }
 
 type producerKey struct {
 	task     ident.TaskID
 	producer string
+	// hasRanges selects the queue of StageRange, whose replies wait for no commit.
+	hasRanges bool
 }
 
 // Publish sends consecutive messages of a producer to a task without inputs. The caller must not modify their
@@ -97,9 +104,13 @@ func (p ProducerPosition) GetOrigin() uint64 {
 }
 
 func (g *Gateway) getProducerQueue(id ident.TaskID, producer string) *requestQueue {
-	key := producerKey{id, producer}
+	return g.getQueue(producerKey{task: id, producer: producer})
+}
+
+func (g *Gateway) getQueue(key producerKey) *requestQueue {
 	if g.producers[key] == nil {
-		g.producers[key] = g.newRequestQueue(id, producer)
+		g.producers[key] = g.newRequestQueue(key.task, key.producer)
+		g.producers[key].hasRanges = key.hasRanges
 	}
 	return g.producers[key]
 }
@@ -119,8 +130,9 @@ func (g *Gateway) PublishBatch(id ident.TaskID, batch Batch, done func(ProducerP
 	}
 	publishes := splitMessages(batch.Producer, batch.FirstSequence, batch.PreviousHash, batch.Messages)
 	for index, publish := range publishes {
+		detached := g.detachPayload(publish)
 		if g.OnPublish != nil {
-			g.OnPublish(id, batch.ClientCell, publish.SizeVT())
+			g.OnPublish(id, batch.ClientCell, publish.SizeVT()+countStagedBytes(publish))
 		}
 		publish.RunId, publish.ClientHashes, publish.Revision = batch.RunID, batch.clientHashes, g.findCollectorRevision(id)
 		if batch.StoresStart {
@@ -138,9 +150,20 @@ func (g *Gateway) PublishBatch(id ident.TaskID, batch Batch, done func(ProducerP
 			}
 		}))
 		requests[index].onProgress = batch.OnProgress
+		if detached != nil {
+			requests[index].upload, detached.request = detached, requests[index]
+			g.addQueuedBytes(id.Pipeline(), len(detached.payload))
+		}
 	}
 	queue.advanceRequests()
 	return cancel
+}
+
+func countStagedBytes(publish *proxypb.Publish) (byteCount int) {
+	for _, message := range publish.Messages {
+		byteCount += int(message.StagedBytes)
+	}
+	return byteCount
 }
 
 // findCollectorRevision returns the Revision of a proxypb.Publish to a task.
@@ -158,17 +181,25 @@ func (g *Gateway) checkPublish(id ident.TaskID, producer string, firstSequence u
 	batchBytes := 0
 	for _, message := range messages {
 		batchBytes += len(message.Key) + len(message.Payload)
-		if len(message.Payload) > task.MaxMessageBytes {
-			return errcode.New(errcode.TooLarge, "payload has %d bytes, limit %d", len(message.Payload), task.MaxMessageBytes)
+		isStaged := message.Staged != StagedPayload{}
+		if err := g.checkPayloadSize(len(message.Payload)+message.Staged.Size, isStaged); err != nil {
+			return err
+		}
+		if isStaged && (len(messages) > 1 || len(message.Payload) > 0 || message.Staged.Size <= 0) {
+			return errcode.New(errcode.InvalidArgument, "a staged message needs a size, no payload, and a request of its own")
 		}
 		if len(message.Key) > task.MaxKeyBytes {
 			return errcode.New(errcode.TooLarge, "key has %d bytes, limit %d", len(message.Key), task.MaxKeyBytes)
 		}
 	}
 	if !g.hasQueueCapacity(id.Pipeline(), batchBytes) {
-		return errcode.New(errcode.Backpressure, "node %s holds %d bytes of unacknowledged messages, limit %d", g.env.Self.Name, g.queuedBytes, maxQueuedBytes)
+		return g.newQueueFullError()
 	}
 	return checkName("producer", producer)
+}
+
+func (g *Gateway) newQueueFullError() error {
+	return errcode.New(errcode.Backpressure, "node %s holds %d bytes of unacknowledged messages, limit %d", g.env.Self.Name, g.queuedBytes, maxQueuedBytes)
 }
 
 // hasQueueCapacity keeps stalled pipelines from blocking the others. Up to twice maxQueuedBytes, an idle pipeline may
@@ -202,7 +233,7 @@ func splitMessages(producer string, firstSequence uint64, previousHash *uint64, 
 		}
 		current.Messages = append(current.Messages, &proxypb.Message{
 			Key: []byte(message.Key), Payload: message.Payload, ClientHash: message.ClientHash, ClientSequence: message.ClientSequence,
-			Destination: message.Destination,
+			Destination: message.Destination, StagedBytes: uint32(message.Staged.Size), StagedChecksum: message.Staged.Checksum,
 		})
 		currentBytes += size
 	}
@@ -254,7 +285,7 @@ func (g *Gateway) ReadNextIndex(id ident.TaskID, done func(uint64, error)) (canc
 }
 
 func decodePosition(reply *proxypb.Reply) ProducerPosition {
-	position := ProducerPosition{Sequence: reply.GetProducer().GetSequence(), Hash: reply.GetProducer().GetHash()}
+	position := ProducerPosition{Sequence: reply.GetProducer().GetSequence(), Hash: reply.GetProducer().GetHash(), StagedHash: reply.GetProducer().GetStagedHash()}
 	if start := reply.GetProducer().GetRequestStart(); start != nil {
 		position.RequestStart = &ProducerPosition{Sequence: start.Sequence, Hash: start.Hash}
 	}

@@ -39,6 +39,8 @@ type request struct {
 	queue   *requestQueue
 	content *proxypb.Request
 	bytes   int
+	// upload is nil unless the gateway has to stage the request's payload.
+	upload *upload
 	// done is nil after a cancellation.
 	done func(*proxypb.Reply, error)
 	// onProgress, if not nil, is the OnProgress of a publish.
@@ -76,6 +78,7 @@ type requestQueue struct {
 	task    ident.TaskID
 	// producer is empty for a queue of one request that is not a publish.
 	producer             string
+	hasRanges            bool
 	acknowledgedSequence uint64
 	// acknowledgedStartIndex identifies the use of the producer's name that acknowledgedSequence belongs to.
 	acknowledgedStartIndex uint64
@@ -122,12 +125,15 @@ func (q *requestQueue) remove(index int) *request {
 		q.requests = q.requests[:index]
 	}
 	q.gateway.addQueuedBytes(q.task.Pipeline(), -removed.bytes)
+	if removed.upload != nil {
+		q.gateway.addQueuedBytes(q.task.Pipeline(), -len(removed.upload.payload))
+	}
 	q.markUnsent(removed)
 	return removed
 }
 
 func (q *requestQueue) markUnsent(r *request) {
-	if r.isSent {
+	if r.upload.stop(); r.isSent {
 		r.isSent = false
 		q.sentCount--
 		q.sentBytes -= r.bytes
@@ -151,14 +157,22 @@ func (q *requestQueue) advanceRequests() {
 		q.location, q.pollCount, q.hasMoved = location, 0, q.location != proxy.Location{}
 		q.alarm.Stop()
 		for _, r := range q.requests {
-			q.markUnsent(r)
+			if q.markUnsent(r); r.upload != nil { // It is not sent at once, which would reset its reply.
+				r.reply = nil
+			}
 		}
 	}
 	for q.sentCount < len(q.requests) && q.sentBytes < windowBytes {
 		if q.sentCount > 0 && max(q.requests[q.sentCount-1].bytes, q.requests[q.sentCount].bytes) > maxOrderedBytes {
 			break
 		}
+		if !q.requests[q.sentCount].upload.advance() {
+			break
+		}
 		q.sendRequest(q.requests[q.sentCount])
+	}
+	if oldest := q.requests[0].upload; oldest != nil && oldest.err != nil {
+		q.alarm.Reset(0)
 	}
 	if !q.alarm.IsPending() {
 		startTime := q.gateway.env.Clock.Now()
@@ -222,7 +236,11 @@ func (q *requestQueue) handleTimeout() {
 		q.close()
 		return
 	}
-	if err := q.checkPlacement(); err != nil {
+	err := q.checkPlacement()
+	if oldest := q.requests[0].upload; oldest != nil && oldest.err != nil {
+		err = oldest.err
+	}
+	if err != nil {
 		q.failAll(err)
 		return
 	}
@@ -234,7 +252,7 @@ func (q *requestQueue) handleTimeout() {
 		oldest.mayBeOvertaken = env.Network.MeasureProgress(q.location.Node, platform.ClassData).IsReceivingUnordered &&
 			env.Clock.Now()-oldest.sendTime < maxStatePageBytes*maxTransferTimePerByte
 	}
-	if !proxy.IsRetransmitting(env.Network, q.location.Node, q.class) {
+	if oldest.isSent && !proxy.IsRetransmitting(env.Network, q.location.Node, q.class) {
 		q.sendToOwner(&proxypb.Request{Id: oldest.content.Id})
 	}
 	q.advanceRequests()
@@ -278,6 +296,10 @@ func (q *requestQueue) handleReply(answered *request, reply *proxypb.Reply) {
 	}
 	if answered.mayBeOvertaken && reply.Outcome != proxypb.Outcome_OUTCOME_COMPLETE {
 		return
+	}
+	if reply.LacksPayload && answered.upload == nil {
+		err := errcode.New(errcode.Unavailable, "task %s lacks a part of the staged payload of producer %q; stage it again", q.task, q.producer)
+		reply = &proxypb.Reply{Outcome: proxypb.Outcome_OUTCOME_COMPLETE, Error: proxy.EncodeError(err)}
 	}
 	if !answered.isComplete() {
 		answered.reply = reply
@@ -326,7 +348,7 @@ func (q *requestQueue) failAll(err error) {
 func (q *requestQueue) close() {
 	g := q.gateway
 	q.alarm.Stop()
-	delete(g.producers, producerKey{q.task, q.producer})
+	delete(g.producers, producerKey{q.task, q.producer, q.hasRanges})
 	g.queues[q.task] = slices.DeleteFunc(g.queues[q.task], func(other *requestQueue) bool { return other == q })
 	if len(g.queues[q.task]) == 0 {
 		delete(g.queues, q.task)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -43,10 +44,14 @@ type resultTransfer struct {
 func (g *Gateway) openTransfer(task ident.TaskID, edge steplog.Edge, start steplog.Position, receiver *Subscription) *resultTransfer {
 	key := transferKey{task, edge, start.Sequence, receiver.WindowBytes}
 	t := g.retainedTransfers[key]
-	if t == nil || t.receiver != nil {
-		t = &resultTransfer{gateway: g, key: key, isReusable: true}
+	if t == nil || t.receiver != nil || receiver.AcceptsRanges {
+		t = &resultTransfer{gateway: g, key: key, isReusable: !receiver.AcceptsRanges}
 		t.expiry = platform.NewAlarm(g.env.Clock, t.close)
-		t.stream = g.proxy.Subscribe(proxy.SubscriptionConfig{Task: task, Edge: edge, After: start, WindowBytes: key.windowBytes, Receive: t.receiveBatch})
+		config := proxy.SubscriptionConfig{Task: task, Edge: edge, After: start, WindowBytes: key.windowBytes, Receive: t.receiveBatch}
+		if config.AcceptsRanges = receiver.AcceptsRanges; config.AcceptsRanges && receiver.ResumeSequence == start.Sequence+1 {
+			config.PayloadOffset = int(min(receiver.ResumeOffset, math.MaxInt32))
+		}
+		t.stream = g.proxy.Subscribe(config)
 	}
 	t.receiver = receiver
 	t.expiry.Stop()

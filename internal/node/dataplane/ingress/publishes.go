@@ -44,6 +44,9 @@ func (p *ProducerTable) acceptPublish(c *request.Call, publish *proxypb.Publish)
 	}
 
 	duplicateCount := min(last.GetSequence()+1-publish.FirstSequence, uint64(len(publish.Messages)))
+	if duplicateCount == 0 && hasStagedPayload(publish) && !p.resolveStagedPayload(c, publish, publish.Messages[0]) {
+		return
+	}
 	newClientHashes := slices.DeleteFunc(slices.Clone(publish.ClientHashes), func(hash uint32) bool {
 		_, isStored := slices.BinarySearch(state.GetClientHashes(publish.Producer), hash)
 		return isStored
@@ -53,6 +56,7 @@ func (p *ProducerTable) acceptPublish(c *request.Call, publish *proxypb.Publish)
 		last = &steplogpb.Producer{
 			Name: publish.Producer, Sequence: last.GetSequence() + 1, Hash: hash, RequestStart: publish.RequestStart,
 			Incarnation: last.GetIncarnation(), FirstRunId: last.GetFirstRunId(), ClientHash: message.ClientHash, ClientSequence: message.ClientSequence,
+			StagedHash: computeStagedHash(last.GetHash(), message),
 		}
 		last.ClientHashes, newClientHashes = newClientHashes, nil
 		if last.Sequence == 1 {
@@ -114,7 +118,13 @@ func (p *ProducerTable) reportLoggedPosition(c *request.Call, producer string) {
 }
 
 func newPositionReply(producer *steplogpb.Producer) *proxypb.Reply {
-	return &proxypb.Reply{Producer: &steplogpb.Producer{Sequence: producer.GetSequence(), Hash: producer.GetHash(), RequestStart: producer.GetRequestStart()}}
+	return &proxypb.Reply{Producer: &steplogpb.Producer{
+		Sequence: producer.GetSequence(), Hash: producer.GetHash(), RequestStart: producer.GetRequestStart(), StagedHash: producer.GetStagedHash(),
+	}}
+}
+
+func hasStagedPayload(publish *proxypb.Publish) bool {
+	return len(publish.Messages) == 1 && publish.Messages[0].StagedBytes != 0
 }
 
 // checkContinuity reports whether publish agrees with the producer's last accepted message. If not, it answers c.
@@ -149,6 +159,9 @@ func contradictsHash(publish *proxypb.Publish, last *steplogpb.Producer) bool {
 		return false
 	}
 	hash := publish.GetPreviousHash()
+	if duplicateCount == 1 && hasStagedPayload(publish) {
+		return last.StagedHash != 0 && last.StagedHash != computeStagedHash(hash, publish.Messages[0])
+	}
 	for _, message := range publish.Messages[:duplicateCount] {
 		hash = producerhash.Extend(hash, string(message.Key), message.Payload)
 	}

@@ -75,6 +75,7 @@ func (p *ProducerTable) End(err error) {
 		}
 	}
 	p.messages, p.takenCount, p.newest, p.endError = nil, 0, map[string]*queuedMessage{}, err
+	p.queuedStagedBytes = 0
 }
 
 // MarkLogged removes the oldest message, whose step is the last record of the log.
@@ -83,6 +84,9 @@ func (p *ProducerTable) MarkLogged() {
 	p.messages[0] = nil
 	p.messages = p.messages[1:]
 	p.takenCount--
+	if oldest.published.Producer.StagedHash != 0 {
+		p.queuedStagedBytes -= len(oldest.published.Payload)
+	}
 	producer := oldest.published.Producer.Name
 	if p.newest[producer] == oldest {
 		delete(p.newest, producer)

@@ -9,6 +9,12 @@ import (
 	"furrow.example/furrow/internal/node/dataplane/taskenv"
 )
 
+// Log is the part of replog.Log that paces the input prefix.
+type Log interface {
+	HasCapacity() bool
+	AddLoad(byteCount int64)
+}
+
 // Config connects a ProducerTable to its task.
 type Config struct {
 	Env      *taskenv.Env
@@ -18,6 +24,11 @@ type Config struct {
 	// CheckSpace returns an error if a disk is too full for the records that opening producer appends.
 	CheckSpace     func(producer string) error
 	ReportDataLoss func(error)
+	Log            Log
+	// CheckPayloadSize returns an error if a message of that size could never be processed on the disks of the log.
+	CheckPayloadSize func(payloadBytes int64) error
+	// MayLogInput reports whether the step of such a message will log its payload, and the disks have ample space for that.
+	MayLogInput func(payloadBytes int64) bool
 }
 
 // ProducerTable answers the requests of producers, and holds the messages that a task has accepted and not yet logged. It
@@ -25,6 +36,7 @@ type Config struct {
 // has committed.
 type ProducerTable struct {
 	Config
+	uploadTable
 	messages []*queuedMessage
 	// takenCount is the number of messages that the running instance has been given.
 	takenCount int
@@ -36,7 +48,9 @@ type ProducerTable struct {
 
 // NewProducerTable returns a table without queued messages. The positions of the producers are those in the log.
 func NewProducerTable(config Config) *ProducerTable {
-	return &ProducerTable{Config: config, newest: map[string]*queuedMessage{}}
+	p := &ProducerTable{Config: config, newest: map[string]*queuedMessage{}}
+	p.adoptInputPrefix()
+	return p
 }
 
 // Execute answers c, now or later, and reports false if it is no request about producers.
@@ -44,6 +58,8 @@ func (p *ProducerTable) Execute(c *request.Call) bool {
 	switch operation := c.Request.Operation.(type) {
 	case *proxypb.Request_Publish:
 		p.acceptPublish(c, operation.Publish)
+	case *proxypb.Request_StageRange:
+		p.stageRange(c, operation.StageRange)
 	case *proxypb.Request_GetProducer:
 		p.getProducer(c, operation.GetProducer)
 	case *proxypb.Request_ForgetProducer:

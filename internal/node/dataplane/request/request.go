@@ -163,6 +163,9 @@ func (c *Call) FailIfOwner(err error) { c.server.appender.ConfirmOwnership(func(
 // RequestResend makes the gateway send the request again, after those that precede it.
 func (c *Call) RequestResend() { c.finish(&proxypb.Reply{}) }
 
+// RequestPayload makes the gateway stage the payload of the request again, or report that its caller must.
+func (c *Call) RequestPayload() { c.finish(&proxypb.Reply{LacksPayload: true}) }
+
 func (c *Call) finish(reply *proxypb.Reply) {
 	delete(c.server.pending, c.key)
 	*c.getByteCounter() -= c.bytes

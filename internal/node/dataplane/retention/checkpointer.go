@@ -96,7 +96,7 @@ func (c *Controller) HasReservation() bool {
 
 // IsCheckpointDue reports whether a checkpoint would save more than it costs.
 func (c *Controller) IsCheckpointDue(backlog replay.Backlog) bool {
-	if c.Env.Clock.Now() < c.earliestTime {
+	if c.Env.Clock.Now() < c.earliestTime || c.Appender.IsInputPrefixCostlier() && !c.IsBlocked() && !c.Log.IsDiskPressured() {
 		return false
 	}
 	// The last space of a disk is for the checkpoints that free space in their own log, or a multiple of their size upstream.

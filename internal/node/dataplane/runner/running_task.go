@@ -45,10 +45,13 @@ func newRunningTask(owned *ownedTask, history *steplog.History) *runningTask {
 	t := &runningTask{ownedTask: owned}
 	env, reportDataLoss, queueOperation := t.Env, t.supervisor.ReportDataLoss, t.node.operations.queueOperation
 	t.appender = steplog.NewAppender(t.Clock, t.log, history, t.deliverRecord)
+	t.appender.HasProtocol4 = func() bool { return t.Control.State().HasProtocol4() }
 	t.keyed = keyedstate.NewStore(t.directory, t.log, t.appender, reportDataLoss)
 	t.router = rescale.NewRouter(rescale.Config{Env: env, Appender: t.appender, SetReadable: t.inbox.SetReadable})
 	t.producers = ingress.NewProducerTable(ingress.Config{
-		Env: env, Appender: t.appender, HasUpstream: t.inbox.HasUpstream, CheckSpace: t.checkProducerSpace, ReportDataLoss: reportDataLoss,
+		Env: env, Appender: t.appender, HasUpstream: t.inbox.HasUpstream, CheckSpace: t.checkProducerSpace, ReportDataLoss: reportDataLoss, Log: t.log,
+		CheckPayloadSize: func(payloadBytes int64) error { return t.throttle.CheckPayloadSize(payloadBytes) },
+		MayLogInput:      func(payloadBytes int64) bool { return t.code.LogsInputs() && t.throttle.HasAmpleSpace(payloadBytes) },
 	})
 	t.cursors = egress.NewCursorTable(egress.Config{
 		Env: env, Appender: t.appender, Outbox: t.outbox, HasEnded: t.router.HasEnded, QueueOperation: queueOperation,
@@ -110,6 +113,7 @@ func (t *runningTask) advance() {
 		t.recoveryTime = max(time.Millisecond, t.Clock.Now()-t.acquisitionTime)
 	}
 	t.retention.AppendChunks()
+	t.producers.AdvanceUploads()
 }
 
 func (t *runningTask) advanceRouting() {
@@ -211,6 +215,7 @@ func (t *runningTask) handleDirectoryDamage() {
 
 func (t *runningTask) close() {
 	t.throttle.Close()
+	t.producers.Close()
 	t.transfers.Close()
 	t.appender.Close()
 	t.cursors.Close()

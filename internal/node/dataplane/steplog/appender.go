@@ -21,6 +21,9 @@ type Log interface {
 // Appender is the only way to write the log of a task that this node owns. It checks each record against the State,
 // and adds the sequence numbers of outputs and the time that has elapsed for timers.
 type Appender struct {
+	// HasProtocol4, if not nil, reports whether all nodes can use the small fragments of a large payload.
+	HasProtocol4 func() bool
+
 	log        Log
 	epoch      uint64
 	timerClock timerClock
@@ -36,6 +39,9 @@ type Appender struct {
 	missingSnapshotBytes uint64
 	bytesSinceCheckpoint int64
 	emptyRecordCount     int64
+
+	prefix               InputPrefix
+	isLargeInputRepeated bool
 
 	// lastIndex is the last entry of the last record, which may still be in queue.
 	lastIndex uint64
@@ -77,6 +83,7 @@ func NewAppender(clock platform.Clock, log Log, history *History, onCommit func(
 		emptyRecordCount:     history.emptyRecordCount,
 		waiters:              []waiter{{index: log.LastIndex(), callback: func() {}}}, // The adopted entries.
 	}
+	a.prefix, history.prefix = history.prefix, InputPrefix{}
 	a.startTimerClock(clock)
 	return a
 }
@@ -115,9 +122,17 @@ func (a *Appender) AppendBatch(content *steplogpb.Record, onApply func(Record)) 
 		content.Checkpoint.State = a.state.encode()
 	}
 	a.assignSequences(content.Step)
+	a.removeInputPrefix(content)
 	record := Record{Record: content, Index: a.lastIndex + 1, LastIndex: a.lastIndex + 1, Epoch: a.epoch, EncodedBytes: content.SizeVT()}
 	queued := queuedRecord{checkpointIndexBefore: a.checkpointIndex}
-	if maxBytes := record.selectFragmentBytes(); record.EncodedBytes > maxBytes {
+	maxBytes := record.selectFragmentBytes()
+	if a.HasProtocol4 != nil && (record.HasLargePayload() || len(content.Step.GetPublished().GetPayload()) > LargePayloadBytes) && a.HasProtocol4() {
+		maxBytes = largeFragmentBytes
+	}
+	if content.InputRange == nil {
+		a.prefix.interleavedBytes += record.EncodedBytes
+	}
+	if record.EncodedBytes > maxBytes {
 		queued.fragments = newFragmenter(content, maxBytes)
 		record.EncodedBytes = queued.fragments.remainingBytes
 		record.LastIndex += uint64((record.EncodedBytes - 1) / maxBytes)

@@ -35,6 +35,8 @@ const (
 	recordedValueField     protowire.Number = 1
 	outputPayloadField     protowire.Number = 2
 	checkpointDataField    protowire.Number = 4
+	stepPublishedField     protowire.Number = 2
+	publishedPayloadField  protowire.Number = 3
 	entryFragmentField     protowire.Number = 3
 	fragmentDataField      protowire.Number = 3
 )
@@ -57,6 +59,12 @@ func newFragmenter(content *steplogpb.Record, maxBytes int) *fragmenter {
 		f.addOutputs(outputs)
 		for _, value := range values {
 			f.addField(encodeWithout(value, &value.Value), value.Value, recordedValueField, stepRecordedValueField, recordStepField)
+		}
+		if published := step.GetPublished(); len(published.GetPayload()) > LargePayloadBytes {
+			payload := published.Payload
+			published.Payload = nil
+			defer func() { published.Payload = payload }()
+			f.addField(nil, payload, publishedPayloadField, stepPublishedField, recordStepField)
 		}
 	}
 	snapshot := new([]byte)

@@ -54,6 +54,7 @@ type History struct {
 	bytesSinceCheckpoint int64
 	emptyRecordCount     int64
 	decoder              Decoder
+	prefix               InputPrefix
 	// laterCheckpointCount is the number of incomplete checkpoints that have started after CheckpointIndex.
 	laterCheckpointCount uint32
 	later                laterCheckpoint
@@ -124,6 +125,14 @@ func (h *History) addEntry(entry replog.Entry) error {
 			h.LastIndex = record.Index - 1 // Another loader may extend h, and must not skip the record.
 			return err
 		}
+		if record.InputRange != nil {
+			if err := h.prefix.addRange(record.Index, record.InputRange); err != nil {
+				return err
+			}
+		}
+		if record.Checkpoint != nil {
+			defer func() { h.prefix = InputPrefix{} }()
+		}
 		if record.Step.GetNeedsReplay() || len(record.BatchedSteps) > 0 {
 			for _, part := range record.splitBatch() {
 				if err := h.addStep(part); err != nil {
@@ -132,6 +141,9 @@ func (h *History) addEntry(entry replog.Entry) error {
 			}
 			return nil
 		}
+	}
+	if h.prefix.isInputOf(record.Step) {
+		h.prefix = InputPrefix{}
 	}
 	h.State.apply(record)
 	h.MaxRevision = max(h.MaxRevision, h.State.minRevision, layout.GetRevision(h.State.layoutVersion))
@@ -155,6 +167,9 @@ func (h *History) addStep(record Record) error {
 				replayStart[upstream] = h.State.inputs[upstream]
 			}
 		}
+	}
+	if err := h.prefix.completeInput(record); err != nil {
+		return err
 	}
 	if published := step.GetPublished(); published.GetPayloadOutput() != 0 {
 		if uint64(published.PayloadOutput) > uint64(len(step.Outputs)) {

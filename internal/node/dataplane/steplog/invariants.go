@@ -20,7 +20,7 @@ func (a *Appender) assertRecord(content *steplogpb.Record) {
 	index, changeCount := a.GetNextIndex(), 0
 	for _, isSet := range [...]bool{
 		content.Step != nil || content.Checkpoint != nil, content.SnapshotChunk != nil, content.Cursor != nil, content.Failure != nil,
-		content.ForgottenProducer != "", len(content.DeletedProducers) > 0,
+		content.InputRange != nil, content.ForgottenProducer != "", len(content.DeletedProducers) > 0,
 	} {
 		if isSet {
 			changeCount++

@@ -40,6 +40,7 @@ func (e producerEntry) encode() *steplogpb.Producer {
 	encoded := &steplogpb.Producer{
 		Name: last.Name, Sequence: last.Sequence, Hash: last.Hash, IsForgotten: last.IsForgotten, RequestStart: last.RequestStart, UnixSeconds: e.unixSeconds,
 		StartIndex: e.startIndex, Incarnation: last.Incarnation, FirstRunId: last.FirstRunId, ForgottenIndex: e.forgottenIndex, SpoolPosition: last.SpoolPosition,
+		StagedHash: last.StagedHash,
 	}
 	e.clients.addTo(encoded)
 	return encoded

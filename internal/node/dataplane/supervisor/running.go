@@ -185,6 +185,11 @@ func appendMessageFailure(reason string, failure *steplogpb.Failure) string {
 // IsProcessing reports whether an instance has reached the end of the log.
 func (r *Running) IsProcessing() bool { return r.machine != nil }
 
+// LogsInputs reports whether the running instance is stateful, so that its steps log their published payloads.
+func (r *Running) LogsInputs() bool {
+	return r.machine != nil && r.machine.GetKind() == steplogpb.CodeKind_CODE_KIND_STATEFUL
+}
+
 // IsWithinBatch reports whether steps have started that are not logged yet.
 func (r *Running) IsWithinBatch() bool { return r.machine != nil && r.machine.IsWithinBatch() }
 

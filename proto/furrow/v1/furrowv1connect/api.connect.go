@@ -89,6 +89,9 @@ const (
 	FurrowServiceGetTaskLogsProcedure = "/furrow.v1.FurrowService/GetTaskLogs"
 	// FurrowServicePublishProcedure is the fully-qualified name of the FurrowService's Publish RPC.
 	FurrowServicePublishProcedure = "/furrow.v1.FurrowService/Publish"
+	// FurrowServiceStagePayloadProcedure is the fully-qualified name of the FurrowService's
+	// StagePayload RPC.
+	FurrowServiceStagePayloadProcedure = "/furrow.v1.FurrowService/StagePayload"
 	// FurrowServiceGetProducerProcedure is the fully-qualified name of the FurrowService's GetProducer
 	// RPC.
 	FurrowServiceGetProducerProcedure = "/furrow.v1.FurrowService/GetProducer"
@@ -166,6 +169,8 @@ type FurrowServiceClient interface {
 	GetTaskLogs(context.Context, *connect.Request[v1.GetTaskLogsRequest]) (*connect.Response[v1.TaskLogs], error)
 	// Publish returns when all of its messages are fsynced on three nodes.
 	Publish(context.Context, *connect.Request[v1.PublishRequest]) (*connect.Response[v1.PublishResponse], error)
+	// StagePayload sends a range of a large payload, ahead of the Publish that names it. It stores no message.
+	StagePayload(context.Context, *connect.Request[v1.StagePayloadRequest]) (*connect.Response[v1.StagePayloadResponse], error)
 	// GetProducer returns what each partition has stored of a producer.
 	GetProducer(context.Context, *connect.Request[v1.GetProducerRequest]) (*connect.Response[v1.GetProducerResponse], error)
 	// ForgetProducer declares that a producer will never publish again.
@@ -325,6 +330,12 @@ func NewFurrowServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(furrowServiceMethods.ByName("Publish")),
 			connect.WithClientOptions(opts...),
 		),
+		stagePayload: connect.NewClient[v1.StagePayloadRequest, v1.StagePayloadResponse](
+			httpClient,
+			baseURL+FurrowServiceStagePayloadProcedure,
+			connect.WithSchema(furrowServiceMethods.ByName("StagePayload")),
+			connect.WithClientOptions(opts...),
+		),
 		getProducer: connect.NewClient[v1.GetProducerRequest, v1.GetProducerResponse](
 			httpClient,
 			baseURL+FurrowServiceGetProducerProcedure,
@@ -411,6 +422,7 @@ type furrowServiceClient struct {
 	moveTask          *connect.Client[v1.MoveTaskRequest, v1.MoveTaskResponse]
 	getTaskLogs       *connect.Client[v1.GetTaskLogsRequest, v1.TaskLogs]
 	publish           *connect.Client[v1.PublishRequest, v1.PublishResponse]
+	stagePayload      *connect.Client[v1.StagePayloadRequest, v1.StagePayloadResponse]
 	getProducer       *connect.Client[v1.GetProducerRequest, v1.GetProducerResponse]
 	forgetProducer    *connect.Client[v1.ForgetProducerRequest, v1.ForgetProducerResponse]
 	listProducers     *connect.Client[v1.ListProducersRequest, v1.ListProducersResponse]
@@ -528,6 +540,11 @@ func (c *furrowServiceClient) Publish(ctx context.Context, req *connect.Request[
 	return c.publish.CallUnary(ctx, req)
 }
 
+// StagePayload calls furrow.v1.FurrowService.StagePayload.
+func (c *furrowServiceClient) StagePayload(ctx context.Context, req *connect.Request[v1.StagePayloadRequest]) (*connect.Response[v1.StagePayloadResponse], error) {
+	return c.stagePayload.CallUnary(ctx, req)
+}
+
 // GetProducer calls furrow.v1.FurrowService.GetProducer.
 func (c *furrowServiceClient) GetProducer(ctx context.Context, req *connect.Request[v1.GetProducerRequest]) (*connect.Response[v1.GetProducerResponse], error) {
 	return c.getProducer.CallUnary(ctx, req)
@@ -624,6 +641,8 @@ type FurrowServiceHandler interface {
 	GetTaskLogs(context.Context, *connect.Request[v1.GetTaskLogsRequest]) (*connect.Response[v1.TaskLogs], error)
 	// Publish returns when all of its messages are fsynced on three nodes.
 	Publish(context.Context, *connect.Request[v1.PublishRequest]) (*connect.Response[v1.PublishResponse], error)
+	// StagePayload sends a range of a large payload, ahead of the Publish that names it. It stores no message.
+	StagePayload(context.Context, *connect.Request[v1.StagePayloadRequest]) (*connect.Response[v1.StagePayloadResponse], error)
 	// GetProducer returns what each partition has stored of a producer.
 	GetProducer(context.Context, *connect.Request[v1.GetProducerRequest]) (*connect.Response[v1.GetProducerResponse], error)
 	// ForgetProducer declares that a producer will never publish again.
@@ -779,6 +798,12 @@ func NewFurrowServiceHandler(svc FurrowServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(furrowServiceMethods.ByName("Publish")),
 		connect.WithHandlerOptions(opts...),
 	)
+	furrowServiceStagePayloadHandler := connect.NewUnaryHandler(
+		FurrowServiceStagePayloadProcedure,
+		svc.StagePayload,
+		connect.WithSchema(furrowServiceMethods.ByName("StagePayload")),
+		connect.WithHandlerOptions(opts...),
+	)
 	furrowServiceGetProducerHandler := connect.NewUnaryHandler(
 		FurrowServiceGetProducerProcedure,
 		svc.GetProducer,
@@ -883,6 +908,8 @@ func NewFurrowServiceHandler(svc FurrowServiceHandler, opts ...connect.HandlerOp
 			furrowServiceGetTaskLogsHandler.ServeHTTP(w, r)
 		case FurrowServicePublishProcedure:
 			furrowServicePublishHandler.ServeHTTP(w, r)
+		case FurrowServiceStagePayloadProcedure:
+			furrowServiceStagePayloadHandler.ServeHTTP(w, r)
 		case FurrowServiceGetProducerProcedure:
 			furrowServiceGetProducerHandler.ServeHTTP(w, r)
 		case FurrowServiceForgetProducerProcedure:
@@ -994,6 +1021,10 @@ func (UnimplementedFurrowServiceHandler) GetTaskLogs(context.Context, *connect.R
 
 func (UnimplementedFurrowServiceHandler) Publish(context.Context, *connect.Request[v1.PublishRequest]) (*connect.Response[v1.PublishResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("furrow.v1.FurrowService.Publish is not implemented"))
+}
+
+func (UnimplementedFurrowServiceHandler) StagePayload(context.Context, *connect.Request[v1.StagePayloadRequest]) (*connect.Response[v1.StagePayloadResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("furrow.v1.FurrowService.StagePayload is not implemented"))
 }
 
 func (UnimplementedFurrowServiceHandler) GetProducer(context.Context, *connect.Request[v1.GetProducerRequest]) (*connect.Response[v1.GetProducerResponse], error) {

@@ -1053,6 +1053,7 @@ type Request struct {
 	//	*Request_DeleteProducers
 	//	*Request_ReadState
 	//	*Request_WriteState
+	//	*Request_StageRange
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1204,6 +1205,15 @@ func (x *Request) GetWriteState() *StateRequest {
 	return nil
 }
 
+func (x *Request) GetStageRange() *steplogpb.InputRange {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_StageRange); ok {
+			return x.StageRange
+		}
+	}
+	return nil
+}
+
 type isRequest_Operation interface {
 	isRequest_Operation()
 }
@@ -1246,6 +1256,11 @@ type Request_WriteState struct {
 	WriteState *StateRequest `protobuf:"bytes,61,opt,name=write_state,json=writeState,proto3,oneof"`
 }
 
+type Request_StageRange struct {
+	// From protocol version 4. The reply has staged_bytes.
+	StageRange *steplogpb.InputRange `protobuf:"bytes,70,opt,name=stage_range,json=stageRange,proto3,oneof"`
+}
+
 func (*Request_Publish) isRequest_Operation() {}
 
 func (*Request_GetProducer) isRequest_Operation() {}
@@ -1263,6 +1278,8 @@ func (*Request_DeleteProducers) isRequest_Operation() {}
 func (*Request_ReadState) isRequest_Operation() {}
 
 func (*Request_WriteState) isRequest_Operation() {}
+
+func (*Request_StageRange) isRequest_Operation() {}
 
 // DeleteProducers deletes the positions of producers. The reply has those that existed.
 type DeleteProducers struct {
@@ -1511,6 +1528,9 @@ type Message struct {
 	// As in furrow.steplog.v1.Producer.
 	ClientHash     uint32 `protobuf:"fixed32,3,opt,name=client_hash,json=clientHash,proto3" json:"client_hash,omitempty"`
 	ClientSequence uint64 `protobuf:"varint,4,opt,name=client_sequence,json=clientSequence,proto3" json:"client_sequence,omitempty"`
+	// If not 0, these name the staged payload that replaces payload. The message is then the only one of its request.
+	StagedBytes    uint32 `protobuf:"varint,5,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
+	StagedChecksum uint32 `protobuf:"fixed32,6,opt,name=staged_checksum,json=stagedChecksum,proto3" json:"staged_checksum,omitempty"`
 	// Only in an output of a per-node task: the reader that receives it, ident.DeadLetterDestination, or "" for all readers.
 	Destination   string `protobuf:"bytes,220,opt,name=destination,proto3" json:"destination,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1571,6 +1591,20 @@ func (x *Message) GetClientHash() uint32 {
 func (x *Message) GetClientSequence() uint64 {
 	if x != nil {
 		return x.ClientSequence
+	}
+	return 0
+}
+
+func (x *Message) GetStagedBytes() uint32 {
+	if x != nil {
+		return x.StagedBytes
+	}
+	return 0
+}
+
+func (x *Message) GetStagedChecksum() uint32 {
+	if x != nil {
+		return x.StagedChecksum
 	}
 	return 0
 }
@@ -1682,6 +1716,10 @@ type Reply struct {
 	// client_hashes, clients and covered_count of producer include theirs.
 	ReleasedCount uint64        `protobuf:"varint,23,opt,name=released_count,json=releasedCount,proto3" json:"released_count,omitempty"`
 	StatePage     *v1.StatePage `protobuf:"bytes,60,opt,name=state_page,json=statePage,proto3" json:"state_page,omitempty"`
+	// The size of the payload's prefix that the owner has, or of the payload if it has accepted that sequence number.
+	StagedBytes uint32 `protobuf:"varint,70,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
+	// With OUTCOME_UNSPECIFIED: the owner lacks a part of the staged payload.
+	LacksPayload  bool `protobuf:"varint,71,opt,name=lacks_payload,json=lacksPayload,proto3" json:"lacks_payload,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1807,6 +1845,20 @@ func (x *Reply) GetStatePage() *v1.StatePage {
 	return nil
 }
 
+func (x *Reply) GetStagedBytes() uint32 {
+	if x != nil {
+		return x.StagedBytes
+	}
+	return 0
+}
+
+func (x *Reply) GetLacksPayload() bool {
+	if x != nil {
+		return x.LacksPayload
+	}
+	return false
+}
+
 var File_furrow_proxy_v1_proxy_proto protoreflect.FileDescriptor
 
 const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
@@ -1885,7 +1937,7 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1d\n" +
 	"\n" +
 	"is_gateway\x18\x02 \x01(\bR\tisGateway\x12\x16\n" +
-	"\x06ballot\x18\x03 \x01(\x04R\x06ballot\"\x9a\x05\n" +
+	"\x06ballot\x18\x03 \x01(\x04R\x06ballot\"\xdc\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\n" +
@@ -1904,7 +1956,9 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\n" +
 	"read_state\x18< \x01(\v2\x1d.furrow.proxy.v1.StateRequestH\x00R\treadState\x12@\n" +
 	"\vwrite_state\x18= \x01(\v2\x1d.furrow.proxy.v1.StateRequestH\x00R\n" +
-	"writeStateB\v\n" +
+	"writeState\x12@\n" +
+	"\vstage_range\x18F \x01(\v2\x1d.furrow.steplog.v1.InputRangeH\x00R\n" +
+	"stageRangeB\v\n" +
 	"\toperation\"'\n" +
 	"\x0fDeleteProducers\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"x\n" +
@@ -1927,13 +1981,15 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\rclient_hashes\x18\n" +
 	" \x03(\rR\fclientHashes\x12\x1b\n" +
 	"\brevision\x18\xdc\x01 \x01(\x04R\brevisionB\x10\n" +
-	"\x0e_previous_hash\"\xa2\x01\n" +
+	"\x0e_previous_hash\"\xee\x01\n" +
 	"\aMessage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x1f\n" +
 	"\vclient_hash\x18\x03 \x01(\aR\n" +
 	"clientHash\x12'\n" +
 	"\x0fclient_sequence\x18\x04 \x01(\x04R\x0eclientSequence\x12!\n" +
+	"\fstaged_bytes\x18\x05 \x01(\rR\vstagedBytes\x12'\n" +
+	"\x0fstaged_checksum\x18\x06 \x01(\aR\x0estagedChecksum\x12!\n" +
 	"\vdestination\x18\xdc\x01 \x01(\tR\vdestination\"\xc7\x01\n" +
 	"\n" +
 	"OpenCursor\x12\x12\n" +
@@ -1942,7 +1998,7 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x03 \x01(\x04H\x00R\rafterSequence\x88\x01\x01\x12.\n" +
 	"\x05scope\x18< \x01(\x0e2\x18.furrow.v1.ConsumerScopeR\x05scope\x12\x1a\n" +
 	"\brevision\x18= \x01(\x04R\brevisionB\x11\n" +
-	"\x0f_after_sequence\"\xb7\x04\n" +
+	"\x0f_after_sequence\"\xff\x04\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x122\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x18.furrow.proxy.v1.OutcomeR\aoutcome\x12,\n" +
@@ -1958,7 +2014,9 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\x12max_deleted_run_id\x18\x16 \x01(\x04R\x0fmaxDeletedRunId\x12%\n" +
 	"\x0ereleased_count\x18\x17 \x01(\x04R\rreleasedCount\x123\n" +
 	"\n" +
-	"state_page\x18< \x01(\v2\x14.furrow.v1.StatePageR\tstatePage*P\n" +
+	"state_page\x18< \x01(\v2\x14.furrow.v1.StatePageR\tstatePage\x12!\n" +
+	"\fstaged_bytes\x18F \x01(\rR\vstagedBytes\x12#\n" +
+	"\rlacks_payload\x18G \x01(\bR\flacksPayload*P\n" +
 	"\bPressure\x12\x18\n" +
 	"\x14PRESSURE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10PRESSURE_FILLING\x10\x01\x12\x14\n" +
@@ -1983,31 +2041,32 @@ func file_furrow_proxy_v1_proxy_proto_rawDescGZIP() []byte {
 var file_furrow_proxy_v1_proxy_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_furrow_proxy_v1_proxy_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_furrow_proxy_v1_proxy_proto_goTypes = []any{
-	(Pressure)(0),              // 0: furrow.proxy.v1.Pressure
-	(Outcome)(0),               // 1: furrow.proxy.v1.Outcome
-	(*Envelope)(nil),           // 2: furrow.proxy.v1.Envelope
-	(*Subscribe)(nil),          // 3: furrow.proxy.v1.Subscribe
-	(*Progress)(nil),           // 4: furrow.proxy.v1.Progress
-	(*Unsubscribe)(nil),        // 5: furrow.proxy.v1.Unsubscribe
-	(*Delivery)(nil),           // 6: furrow.proxy.v1.Delivery
-	(*Part)(nil),               // 7: furrow.proxy.v1.Part
-	(*FragmentRange)(nil),      // 8: furrow.proxy.v1.FragmentRange
-	(*Retention)(nil),          // 9: furrow.proxy.v1.Retention
-	(*Location)(nil),           // 10: furrow.proxy.v1.Location
-	(*Lookup)(nil),             // 11: furrow.proxy.v1.Lookup
-	(*Request)(nil),            // 12: furrow.proxy.v1.Request
-	(*DeleteProducers)(nil),    // 13: furrow.proxy.v1.DeleteProducers
-	(*StateRequest)(nil),       // 14: furrow.proxy.v1.StateRequest
-	(*Publish)(nil),            // 15: furrow.proxy.v1.Publish
-	(*Message)(nil),            // 16: furrow.proxy.v1.Message
-	(*OpenCursor)(nil),         // 17: furrow.proxy.v1.OpenCursor
-	(*Reply)(nil),              // 18: furrow.proxy.v1.Reply
-	(*steplogpb.Position)(nil), // 19: furrow.steplog.v1.Position
-	(*identpb.Error)(nil),      // 20: furrow.ident.v1.Error
-	(*steplogpb.Cursor)(nil),   // 21: furrow.steplog.v1.Cursor
-	(*v1.StatePage)(nil),       // 22: furrow.v1.StatePage
-	(*steplogpb.Producer)(nil), // 23: furrow.steplog.v1.Producer
-	(v1.ConsumerScope)(0),      // 24: furrow.v1.ConsumerScope
+	(Pressure)(0),                // 0: furrow.proxy.v1.Pressure
+	(Outcome)(0),                 // 1: furrow.proxy.v1.Outcome
+	(*Envelope)(nil),             // 2: furrow.proxy.v1.Envelope
+	(*Subscribe)(nil),            // 3: furrow.proxy.v1.Subscribe
+	(*Progress)(nil),             // 4: furrow.proxy.v1.Progress
+	(*Unsubscribe)(nil),          // 5: furrow.proxy.v1.Unsubscribe
+	(*Delivery)(nil),             // 6: furrow.proxy.v1.Delivery
+	(*Part)(nil),                 // 7: furrow.proxy.v1.Part
+	(*FragmentRange)(nil),        // 8: furrow.proxy.v1.FragmentRange
+	(*Retention)(nil),            // 9: furrow.proxy.v1.Retention
+	(*Location)(nil),             // 10: furrow.proxy.v1.Location
+	(*Lookup)(nil),               // 11: furrow.proxy.v1.Lookup
+	(*Request)(nil),              // 12: furrow.proxy.v1.Request
+	(*DeleteProducers)(nil),      // 13: furrow.proxy.v1.DeleteProducers
+	(*StateRequest)(nil),         // 14: furrow.proxy.v1.StateRequest
+	(*Publish)(nil),              // 15: furrow.proxy.v1.Publish
+	(*Message)(nil),              // 16: furrow.proxy.v1.Message
+	(*OpenCursor)(nil),           // 17: furrow.proxy.v1.OpenCursor
+	(*Reply)(nil),                // 18: furrow.proxy.v1.Reply
+	(*steplogpb.Position)(nil),   // 19: furrow.steplog.v1.Position
+	(*identpb.Error)(nil),        // 20: furrow.ident.v1.Error
+	(*steplogpb.Cursor)(nil),     // 21: furrow.steplog.v1.Cursor
+	(*steplogpb.InputRange)(nil), // 22: furrow.steplog.v1.InputRange
+	(*v1.StatePage)(nil),         // 23: furrow.v1.StatePage
+	(*steplogpb.Producer)(nil),   // 24: furrow.steplog.v1.Producer
+	(v1.ConsumerScope)(0),        // 25: furrow.v1.ConsumerScope
 }
 var file_furrow_proxy_v1_proxy_proto_depIdxs = []int32{
 	3,  // 0: furrow.proxy.v1.Envelope.subscribe:type_name -> furrow.proxy.v1.Subscribe
@@ -2032,21 +2091,22 @@ var file_furrow_proxy_v1_proxy_proto_depIdxs = []int32{
 	13, // 19: furrow.proxy.v1.Request.delete_producers:type_name -> furrow.proxy.v1.DeleteProducers
 	14, // 20: furrow.proxy.v1.Request.read_state:type_name -> furrow.proxy.v1.StateRequest
 	14, // 21: furrow.proxy.v1.Request.write_state:type_name -> furrow.proxy.v1.StateRequest
-	22, // 22: furrow.proxy.v1.StateRequest.page:type_name -> furrow.v1.StatePage
-	16, // 23: furrow.proxy.v1.Publish.messages:type_name -> furrow.proxy.v1.Message
-	23, // 24: furrow.proxy.v1.Publish.request_start:type_name -> furrow.steplog.v1.Producer
-	24, // 25: furrow.proxy.v1.OpenCursor.scope:type_name -> furrow.v1.ConsumerScope
-	1,  // 26: furrow.proxy.v1.Reply.outcome:type_name -> furrow.proxy.v1.Outcome
-	20, // 27: furrow.proxy.v1.Reply.error:type_name -> furrow.ident.v1.Error
-	23, // 28: furrow.proxy.v1.Reply.producer:type_name -> furrow.steplog.v1.Producer
-	19, // 29: furrow.proxy.v1.Reply.position:type_name -> furrow.steplog.v1.Position
-	23, // 30: furrow.proxy.v1.Reply.producers:type_name -> furrow.steplog.v1.Producer
-	22, // 31: furrow.proxy.v1.Reply.state_page:type_name -> furrow.v1.StatePage
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	22, // 22: furrow.proxy.v1.Request.stage_range:type_name -> furrow.steplog.v1.InputRange
+	23, // 23: furrow.proxy.v1.StateRequest.page:type_name -> furrow.v1.StatePage
+	16, // 24: furrow.proxy.v1.Publish.messages:type_name -> furrow.proxy.v1.Message
+	24, // 25: furrow.proxy.v1.Publish.request_start:type_name -> furrow.steplog.v1.Producer
+	25, // 26: furrow.proxy.v1.OpenCursor.scope:type_name -> furrow.v1.ConsumerScope
+	1,  // 27: furrow.proxy.v1.Reply.outcome:type_name -> furrow.proxy.v1.Outcome
+	20, // 28: furrow.proxy.v1.Reply.error:type_name -> furrow.ident.v1.Error
+	24, // 29: furrow.proxy.v1.Reply.producer:type_name -> furrow.steplog.v1.Producer
+	19, // 30: furrow.proxy.v1.Reply.position:type_name -> furrow.steplog.v1.Position
+	24, // 31: furrow.proxy.v1.Reply.producers:type_name -> furrow.steplog.v1.Producer
+	23, // 32: furrow.proxy.v1.Reply.state_page:type_name -> furrow.v1.StatePage
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_furrow_proxy_v1_proxy_proto_init() }
@@ -2075,6 +2135,7 @@ func file_furrow_proxy_v1_proxy_proto_init() {
 		(*Request_DeleteProducers)(nil),
 		(*Request_ReadState)(nil),
 		(*Request_WriteState)(nil),
+		(*Request_StageRange)(nil),
 	}
 	file_furrow_proxy_v1_proxy_proto_msgTypes[13].OneofWrappers = []any{}
 	file_furrow_proxy_v1_proxy_proto_msgTypes[15].OneofWrappers = []any{}

@@ -318,7 +318,10 @@ type Record struct {
 	CodeKind CodeKind `protobuf:"varint,111,opt,name=code_kind,json=codeKind,proto3,enum=furrow.steplog.v1.CodeKind" json:"code_kind,omitempty"`
 	// Steps that share a state checksum, and so commit together. All need replay. Their outputs are those of step, which
 	// has no other field.
-	BatchedSteps  []*BatchedStep `protobuf:"bytes,112,rep,name=batched_steps,json=batchedSteps,proto3" json:"batched_steps,omitempty"`
+	BatchedSteps []*BatchedStep `protobuf:"bytes,112,rep,name=batched_steps,json=batchedSteps,proto3" json:"batched_steps,omitempty"`
+	// From protocol version 4: continues the log's prefix of a published payload. At offset 0, it replaces that prefix, and
+	// only then has the fields that describe the payload. A checkpoint ends the prefix.
+	InputRange    *InputRange `protobuf:"bytes,240,opt,name=input_range,json=inputRange,proto3" json:"input_range,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -493,6 +496,99 @@ func (x *Record) GetBatchedSteps() []*BatchedStep {
 	return nil
 }
 
+func (x *Record) GetInputRange() *InputRange {
+	if x != nil {
+		return x.InputRange
+	}
+	return nil
+}
+
+// InputRange is a part of the payload of a producer's message.
+type InputRange struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Producer     string                 `protobuf:"bytes,1,opt,name=producer,proto3" json:"producer,omitempty"`
+	Sequence     uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	PayloadBytes uint32                 `protobuf:"varint,3,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
+	// The CRC-32 of the whole payload.
+	Checksum      uint32 `protobuf:"fixed32,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Offset        uint32 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data          []byte `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InputRange) Reset() {
+	*x = InputRange{}
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InputRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InputRange) ProtoMessage() {}
+
+func (x *InputRange) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InputRange.ProtoReflect.Descriptor instead.
+func (*InputRange) Descriptor() ([]byte, []int) {
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *InputRange) GetProducer() string {
+	if x != nil {
+		return x.Producer
+	}
+	return ""
+}
+
+func (x *InputRange) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *InputRange) GetPayloadBytes() uint32 {
+	if x != nil {
+		return x.PayloadBytes
+	}
+	return 0
+}
+
+func (x *InputRange) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+func (x *InputRange) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *InputRange) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 // BatchedStep is a step without its outputs, which are the next output_count of Record.step.
 type BatchedStep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -504,7 +600,7 @@ type BatchedStep struct {
 
 func (x *BatchedStep) Reset() {
 	*x = BatchedStep{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[3]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +612,7 @@ func (x *BatchedStep) String() string {
 func (*BatchedStep) ProtoMessage() {}
 
 func (x *BatchedStep) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[3]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +625,7 @@ func (x *BatchedStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchedStep.ProtoReflect.Descriptor instead.
 func (*BatchedStep) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{3}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BatchedStep) GetStep() *Step {
@@ -559,7 +655,7 @@ type KeyedWrite struct {
 
 func (x *KeyedWrite) Reset() {
 	*x = KeyedWrite{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[4]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +667,7 @@ func (x *KeyedWrite) String() string {
 func (*KeyedWrite) ProtoMessage() {}
 
 func (x *KeyedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[4]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +680,7 @@ func (x *KeyedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyedWrite.ProtoReflect.Descriptor instead.
 func (*KeyedWrite) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{4}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *KeyedWrite) GetKey() []byte {
@@ -627,7 +723,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[5]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +735,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[5]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +748,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{5}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Position) GetSequence() uint64 {
@@ -723,7 +819,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[6]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +831,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[6]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +844,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{6}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Step) GetInput() isStep_Input {
@@ -959,7 +1055,7 @@ type LayoutReaders struct {
 
 func (x *LayoutReaders) Reset() {
 	*x = LayoutReaders{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[7]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1067,7 @@ func (x *LayoutReaders) String() string {
 func (*LayoutReaders) ProtoMessage() {}
 
 func (x *LayoutReaders) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[7]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1080,7 @@ func (x *LayoutReaders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayoutReaders.ProtoReflect.Descriptor instead.
 func (*LayoutReaders) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{7}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LayoutReaders) GetCurrent() []*LayoutReaders_Stage {
@@ -1014,7 +1110,7 @@ type Input struct {
 
 func (x *Input) Reset() {
 	*x = Input{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[8]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1122,7 @@ func (x *Input) String() string {
 func (*Input) ProtoMessage() {}
 
 func (x *Input) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[8]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1135,7 @@ func (x *Input) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Input.ProtoReflect.Descriptor instead.
 func (*Input) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{8}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Input) GetTask() uint64 {
@@ -1096,13 +1192,15 @@ type Producer struct {
 	CoveredCount uint64            `protobuf:"varint,181,opt,name=covered_count,json=coveredCount,proto3" json:"covered_count,omitempty"`
 	// Only in a per-node task, whose producers are spools: the position after the message in its spool.
 	SpoolPosition uint64 `protobuf:"varint,220,opt,name=spool_position,json=spoolPosition,proto3" json:"spool_position,omitempty"`
+	// If the message was staged, its producerhash.IdentifyStaged. It verifies a retry that has no payload.
+	StagedHash    uint64 `protobuf:"fixed64,240,opt,name=staged_hash,json=stagedHash,proto3" json:"staged_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Producer) Reset() {
 	*x = Producer{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[9]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1212,7 @@ func (x *Producer) String() string {
 func (*Producer) ProtoMessage() {}
 
 func (x *Producer) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[9]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1225,7 @@ func (x *Producer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Producer.ProtoReflect.Descriptor instead.
 func (*Producer) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{9}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Producer) GetName() string {
@@ -1249,6 +1347,13 @@ func (x *Producer) GetSpoolPosition() uint64 {
 	return 0
 }
 
+func (x *Producer) GetStagedHash() uint64 {
+	if x != nil {
+		return x.StagedHash
+	}
+	return 0
+}
+
 // ClientPosition is the last message that a task has from one client of a spool.
 type ClientPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1260,7 +1365,7 @@ type ClientPosition struct {
 
 func (x *ClientPosition) Reset() {
 	*x = ClientPosition{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[10]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1377,7 @@ func (x *ClientPosition) String() string {
 func (*ClientPosition) ProtoMessage() {}
 
 func (x *ClientPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[10]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1390,7 @@ func (x *ClientPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientPosition.ProtoReflect.Descriptor instead.
 func (*ClientPosition) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{10}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ClientPosition) GetNameHash() uint32 {
@@ -1314,7 +1419,7 @@ type ProducerFence struct {
 
 func (x *ProducerFence) Reset() {
 	*x = ProducerFence{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[11]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1431,7 @@ func (x *ProducerFence) String() string {
 func (*ProducerFence) ProtoMessage() {}
 
 func (x *ProducerFence) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[11]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1444,7 @@ func (x *ProducerFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProducerFence.ProtoReflect.Descriptor instead.
 func (*ProducerFence) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{11}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ProducerFence) GetName() string {
@@ -1371,6 +1476,8 @@ type Published struct {
 	Payload  []byte                 `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
 	// If not 0, the payload equals that of the step's output with this number, counted from 1.
 	PayloadOutput uint32 `protobuf:"varint,4,opt,name=payload_output,json=payloadOutput,proto3" json:"payload_output,omitempty"`
+	// If not 0, the size of the log's input prefix, which payload continues.
+	PrefixBytes uint32 `protobuf:"varint,240,opt,name=prefix_bytes,json=prefixBytes,proto3" json:"prefix_bytes,omitempty"`
 	// In a per-node task, the stage that emitted it. In a collector, furrow.proxy.v1.Message.destination.
 	Stage         string `protobuf:"bytes,220,opt,name=stage,proto3" json:"stage,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1379,7 +1486,7 @@ type Published struct {
 
 func (x *Published) Reset() {
 	*x = Published{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[12]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1498,7 @@ func (x *Published) String() string {
 func (*Published) ProtoMessage() {}
 
 func (x *Published) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[12]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1511,7 @@ func (x *Published) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Published.ProtoReflect.Descriptor instead.
 func (*Published) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{12}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Published) GetProducer() *Producer {
@@ -1435,6 +1542,13 @@ func (x *Published) GetPayloadOutput() uint32 {
 	return 0
 }
 
+func (x *Published) GetPrefixBytes() uint32 {
+	if x != nil {
+		return x.PrefixBytes
+	}
+	return 0
+}
+
 func (x *Published) GetStage() string {
 	if x != nil {
 		return x.Stage
@@ -1453,7 +1567,7 @@ type RecordedValue struct {
 
 func (x *RecordedValue) Reset() {
 	*x = RecordedValue{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[13]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1579,7 @@ func (x *RecordedValue) String() string {
 func (*RecordedValue) ProtoMessage() {}
 
 func (x *RecordedValue) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[13]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1592,7 @@ func (x *RecordedValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedValue.ProtoReflect.Descriptor instead.
 func (*RecordedValue) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{13}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecordedValue) GetValue() []byte {
@@ -1509,7 +1623,7 @@ type Output struct {
 
 func (x *Output) Reset() {
 	*x = Output{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[14]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1635,7 @@ func (x *Output) String() string {
 func (*Output) ProtoMessage() {}
 
 func (x *Output) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[14]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1648,7 @@ func (x *Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Output.ProtoReflect.Descriptor instead.
 func (*Output) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{14}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Output) GetKey() []byte {
@@ -1576,7 +1690,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[15]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1702,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[15]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1715,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{15}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Route) GetEdge() uint32 {
@@ -1632,7 +1746,7 @@ type TimerChange struct {
 
 func (x *TimerChange) Reset() {
 	*x = TimerChange{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[16]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1758,7 @@ func (x *TimerChange) String() string {
 func (*TimerChange) ProtoMessage() {}
 
 func (x *TimerChange) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[16]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1771,7 @@ func (x *TimerChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimerChange.ProtoReflect.Descriptor instead.
 func (*TimerChange) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{16}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TimerChange) GetName() string {
@@ -1706,7 +1820,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[17]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1832,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[17]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1845,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{17}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Timer) GetName() string {
@@ -1797,7 +1911,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[18]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1923,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[18]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1936,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{18}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Cursor) GetEdge() uint32 {
@@ -1897,7 +2011,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[19]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1909,7 +2023,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[19]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1922,7 +2036,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{19}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Failure) GetMessageId() string {
@@ -1984,7 +2098,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[20]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2110,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[20]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2123,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{20}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Checkpoint) GetState() *State {
@@ -2058,7 +2172,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[21]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2070,7 +2184,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[21]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2083,7 +2197,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{21}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SnapshotChunk) GetCheckpointIndex() uint64 {
@@ -2111,7 +2225,7 @@ type EdgePosition struct {
 
 func (x *EdgePosition) Reset() {
 	*x = EdgePosition{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[22]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2237,7 @@ func (x *EdgePosition) String() string {
 func (*EdgePosition) ProtoMessage() {}
 
 func (x *EdgePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[22]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2250,7 @@ func (x *EdgePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgePosition.ProtoReflect.Descriptor instead.
 func (*EdgePosition) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{22}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *EdgePosition) GetEdge() uint32 {
@@ -2165,7 +2279,7 @@ type DeadLetter struct {
 
 func (x *DeadLetter) Reset() {
 	*x = DeadLetter{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[23]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2177,7 +2291,7 @@ func (x *DeadLetter) String() string {
 func (*DeadLetter) ProtoMessage() {}
 
 func (x *DeadLetter) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[23]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2190,7 +2304,7 @@ func (x *DeadLetter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadLetter.ProtoReflect.Descriptor instead.
 func (*DeadLetter) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{23}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DeadLetter) GetPosition() *Position {
@@ -2261,7 +2375,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[24]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2387,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[24]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2400,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{24}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *State) GetInputs() []*Input {
@@ -2496,7 +2610,7 @@ type LayoutReaders_Stage struct {
 
 func (x *LayoutReaders_Stage) Reset() {
 	*x = LayoutReaders_Stage{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[25]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2622,7 @@ func (x *LayoutReaders_Stage) String() string {
 func (*LayoutReaders_Stage) ProtoMessage() {}
 
 func (x *LayoutReaders_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[25]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2635,7 @@ func (x *LayoutReaders_Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayoutReaders_Stage.ProtoReflect.Descriptor instead.
 func (*LayoutReaders_Stage) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{7, 0}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *LayoutReaders_Stage) GetIndex() uint32 {
@@ -2558,7 +2672,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\bFragment\x12\x18\n" +
 	"\aordinal\x18\x01 \x01(\rR\aordinal\x12\x17\n" +
 	"\ais_last\x18\x02 \x01(\bR\x06isLast\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x95\b\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xd6\b\n" +
 	"\x06Record\x12+\n" +
 	"\x04step\x18\x01 \x01(\v2\x17.furrow.steplog.v1.StepR\x04step\x12=\n" +
 	"\n" +
@@ -2582,7 +2696,17 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\rstable_ballot\x18\\ \x01(\x04R\fstableBallot\x12)\n" +
 	"\x10reported_version\x18n \x01(\x04R\x0freportedVersion\x128\n" +
 	"\tcode_kind\x18o \x01(\x0e2\x1b.furrow.steplog.v1.CodeKindR\bcodeKind\x12C\n" +
-	"\rbatched_steps\x18p \x03(\v2\x1e.furrow.steplog.v1.BatchedStepR\fbatchedSteps\"]\n" +
+	"\rbatched_steps\x18p \x03(\v2\x1e.furrow.steplog.v1.BatchedStepR\fbatchedSteps\x12?\n" +
+	"\vinput_range\x18\xf0\x01 \x01(\v2\x1d.furrow.steplog.v1.InputRangeR\n" +
+	"inputRange\"\xb1\x01\n" +
+	"\n" +
+	"InputRange\x12\x1a\n" +
+	"\bproducer\x18\x01 \x01(\tR\bproducer\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
+	"\rpayload_bytes\x18\x03 \x01(\rR\fpayloadBytes\x12\x1a\n" +
+	"\bchecksum\x18\x04 \x01(\aR\bchecksum\x12\x16\n" +
+	"\x06offset\x18\x05 \x01(\rR\x06offset\x12\x12\n" +
+	"\x04data\x18\x06 \x01(\fR\x04data\"]\n" +
 	"\vBatchedStep\x12+\n" +
 	"\x04step\x18\x01 \x01(\v2\x17.furrow.steplog.v1.StepR\x04step\x12!\n" +
 	"\foutput_count\x18\x02 \x01(\rR\voutputCount\"g\n" +
@@ -2634,7 +2758,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x127\n" +
 	"\bposition\x18\x02 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12\x1f\n" +
 	"\vend_version\x18\x03 \x01(\x04R\n" +
-	"endVersion\"\xfe\x04\n" +
+	"endVersion\"\xa0\x05\n" +
 	"\bProducer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +
@@ -2657,7 +2781,9 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x0fclient_sequence\x18\x0e \x01(\x04R\x0eclientSequence\x12<\n" +
 	"\aclients\x18\xb4\x01 \x03(\v2!.furrow.steplog.v1.ClientPositionR\aclients\x12$\n" +
 	"\rcovered_count\x18\xb5\x01 \x01(\x04R\fcoveredCount\x12&\n" +
-	"\x0espool_position\x18\xdc\x01 \x01(\x04R\rspoolPosition\"I\n" +
+	"\x0espool_position\x18\xdc\x01 \x01(\x04R\rspoolPosition\x12 \n" +
+	"\vstaged_hash\x18\xf0\x01 \x01(\x06R\n" +
+	"stagedHash\"I\n" +
 	"\x0eClientPosition\x12\x1b\n" +
 	"\tname_hash\x18\x01 \x01(\aR\bnameHash\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"n\n" +
@@ -2665,12 +2791,13 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\n" +
 	"min_run_id\x18\x02 \x01(\x04R\bminRunId\x12+\n" +
-	"\x12max_deleted_run_id\x18\x03 \x01(\x04R\x0fmaxDeletedRunId\"\xae\x01\n" +
+	"\x12max_deleted_run_id\x18\x03 \x01(\x04R\x0fmaxDeletedRunId\"\xd2\x01\n" +
 	"\tPublished\x127\n" +
 	"\bproducer\x18\x01 \x01(\v2\x1b.furrow.steplog.v1.ProducerR\bproducer\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12%\n" +
-	"\x0epayload_output\x18\x04 \x01(\rR\rpayloadOutput\x12\x15\n" +
+	"\x0epayload_output\x18\x04 \x01(\rR\rpayloadOutput\x12\"\n" +
+	"\fprefix_bytes\x18\xf0\x01 \x01(\rR\vprefixBytes\x12\x15\n" +
 	"\x05stage\x18\xdc\x01 \x01(\tR\x05stage\";\n" +
 	"\rRecordedValue\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12\x14\n" +
@@ -2793,89 +2920,91 @@ func file_furrow_steplog_v1_steplog_proto_rawDescGZIP() []byte {
 }
 
 var file_furrow_steplog_v1_steplog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_furrow_steplog_v1_steplog_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_furrow_steplog_v1_steplog_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_furrow_steplog_v1_steplog_proto_goTypes = []any{
 	(CodeKind)(0),               // 0: furrow.steplog.v1.CodeKind
 	(ImportPhase)(0),            // 1: furrow.steplog.v1.ImportPhase
 	(*Entry)(nil),               // 2: furrow.steplog.v1.Entry
 	(*Fragment)(nil),            // 3: furrow.steplog.v1.Fragment
 	(*Record)(nil),              // 4: furrow.steplog.v1.Record
-	(*BatchedStep)(nil),         // 5: furrow.steplog.v1.BatchedStep
-	(*KeyedWrite)(nil),          // 6: furrow.steplog.v1.KeyedWrite
-	(*Position)(nil),            // 7: furrow.steplog.v1.Position
-	(*Step)(nil),                // 8: furrow.steplog.v1.Step
-	(*LayoutReaders)(nil),       // 9: furrow.steplog.v1.LayoutReaders
-	(*Input)(nil),               // 10: furrow.steplog.v1.Input
-	(*Producer)(nil),            // 11: furrow.steplog.v1.Producer
-	(*ClientPosition)(nil),      // 12: furrow.steplog.v1.ClientPosition
-	(*ProducerFence)(nil),       // 13: furrow.steplog.v1.ProducerFence
-	(*Published)(nil),           // 14: furrow.steplog.v1.Published
-	(*RecordedValue)(nil),       // 15: furrow.steplog.v1.RecordedValue
-	(*Output)(nil),              // 16: furrow.steplog.v1.Output
-	(*Route)(nil),               // 17: furrow.steplog.v1.Route
-	(*TimerChange)(nil),         // 18: furrow.steplog.v1.TimerChange
-	(*Timer)(nil),               // 19: furrow.steplog.v1.Timer
-	(*Cursor)(nil),              // 20: furrow.steplog.v1.Cursor
-	(*Failure)(nil),             // 21: furrow.steplog.v1.Failure
-	(*Checkpoint)(nil),          // 22: furrow.steplog.v1.Checkpoint
-	(*SnapshotChunk)(nil),       // 23: furrow.steplog.v1.SnapshotChunk
-	(*EdgePosition)(nil),        // 24: furrow.steplog.v1.EdgePosition
-	(*DeadLetter)(nil),          // 25: furrow.steplog.v1.DeadLetter
-	(*State)(nil),               // 26: furrow.steplog.v1.State
-	(*LayoutReaders_Stage)(nil), // 27: furrow.steplog.v1.LayoutReaders.Stage
-	(v1.ConsumerScope)(0),       // 28: furrow.v1.ConsumerScope
+	(*InputRange)(nil),          // 5: furrow.steplog.v1.InputRange
+	(*BatchedStep)(nil),         // 6: furrow.steplog.v1.BatchedStep
+	(*KeyedWrite)(nil),          // 7: furrow.steplog.v1.KeyedWrite
+	(*Position)(nil),            // 8: furrow.steplog.v1.Position
+	(*Step)(nil),                // 9: furrow.steplog.v1.Step
+	(*LayoutReaders)(nil),       // 10: furrow.steplog.v1.LayoutReaders
+	(*Input)(nil),               // 11: furrow.steplog.v1.Input
+	(*Producer)(nil),            // 12: furrow.steplog.v1.Producer
+	(*ClientPosition)(nil),      // 13: furrow.steplog.v1.ClientPosition
+	(*ProducerFence)(nil),       // 14: furrow.steplog.v1.ProducerFence
+	(*Published)(nil),           // 15: furrow.steplog.v1.Published
+	(*RecordedValue)(nil),       // 16: furrow.steplog.v1.RecordedValue
+	(*Output)(nil),              // 17: furrow.steplog.v1.Output
+	(*Route)(nil),               // 18: furrow.steplog.v1.Route
+	(*TimerChange)(nil),         // 19: furrow.steplog.v1.TimerChange
+	(*Timer)(nil),               // 20: furrow.steplog.v1.Timer
+	(*Cursor)(nil),              // 21: furrow.steplog.v1.Cursor
+	(*Failure)(nil),             // 22: furrow.steplog.v1.Failure
+	(*Checkpoint)(nil),          // 23: furrow.steplog.v1.Checkpoint
+	(*SnapshotChunk)(nil),       // 24: furrow.steplog.v1.SnapshotChunk
+	(*EdgePosition)(nil),        // 25: furrow.steplog.v1.EdgePosition
+	(*DeadLetter)(nil),          // 26: furrow.steplog.v1.DeadLetter
+	(*State)(nil),               // 27: furrow.steplog.v1.State
+	(*LayoutReaders_Stage)(nil), // 28: furrow.steplog.v1.LayoutReaders.Stage
+	(v1.ConsumerScope)(0),       // 29: furrow.v1.ConsumerScope
 }
 var file_furrow_steplog_v1_steplog_proto_depIdxs = []int32{
 	4,  // 0: furrow.steplog.v1.Entry.record:type_name -> furrow.steplog.v1.Record
 	3,  // 1: furrow.steplog.v1.Entry.fragment:type_name -> furrow.steplog.v1.Fragment
-	8,  // 2: furrow.steplog.v1.Record.step:type_name -> furrow.steplog.v1.Step
-	22, // 3: furrow.steplog.v1.Record.checkpoint:type_name -> furrow.steplog.v1.Checkpoint
-	23, // 4: furrow.steplog.v1.Record.snapshot_chunk:type_name -> furrow.steplog.v1.SnapshotChunk
-	20, // 5: furrow.steplog.v1.Record.cursor:type_name -> furrow.steplog.v1.Cursor
-	21, // 6: furrow.steplog.v1.Record.failure:type_name -> furrow.steplog.v1.Failure
-	13, // 7: furrow.steplog.v1.Record.producer_fences:type_name -> furrow.steplog.v1.ProducerFence
-	6,  // 8: furrow.steplog.v1.Record.keyed_writes:type_name -> furrow.steplog.v1.KeyedWrite
+	9,  // 2: furrow.steplog.v1.Record.step:type_name -> furrow.steplog.v1.Step
+	23, // 3: furrow.steplog.v1.Record.checkpoint:type_name -> furrow.steplog.v1.Checkpoint
+	24, // 4: furrow.steplog.v1.Record.snapshot_chunk:type_name -> furrow.steplog.v1.SnapshotChunk
+	21, // 5: furrow.steplog.v1.Record.cursor:type_name -> furrow.steplog.v1.Cursor
+	22, // 6: furrow.steplog.v1.Record.failure:type_name -> furrow.steplog.v1.Failure
+	14, // 7: furrow.steplog.v1.Record.producer_fences:type_name -> furrow.steplog.v1.ProducerFence
+	7,  // 8: furrow.steplog.v1.Record.keyed_writes:type_name -> furrow.steplog.v1.KeyedWrite
 	1,  // 9: furrow.steplog.v1.Record.import_phase:type_name -> furrow.steplog.v1.ImportPhase
 	0,  // 10: furrow.steplog.v1.Record.code_kind:type_name -> furrow.steplog.v1.CodeKind
-	5,  // 11: furrow.steplog.v1.Record.batched_steps:type_name -> furrow.steplog.v1.BatchedStep
-	8,  // 12: furrow.steplog.v1.BatchedStep.step:type_name -> furrow.steplog.v1.Step
-	10, // 13: furrow.steplog.v1.Step.upstream:type_name -> furrow.steplog.v1.Input
-	14, // 14: furrow.steplog.v1.Step.published:type_name -> furrow.steplog.v1.Published
-	19, // 15: furrow.steplog.v1.Step.timer:type_name -> furrow.steplog.v1.Timer
-	15, // 16: furrow.steplog.v1.Step.recorded_values:type_name -> furrow.steplog.v1.RecordedValue
-	16, // 17: furrow.steplog.v1.Step.outputs:type_name -> furrow.steplog.v1.Output
-	18, // 18: furrow.steplog.v1.Step.timer_changes:type_name -> furrow.steplog.v1.TimerChange
-	9,  // 19: furrow.steplog.v1.Step.layout_readers:type_name -> furrow.steplog.v1.LayoutReaders
-	27, // 20: furrow.steplog.v1.LayoutReaders.current:type_name -> furrow.steplog.v1.LayoutReaders.Stage
-	27, // 21: furrow.steplog.v1.LayoutReaders.former:type_name -> furrow.steplog.v1.LayoutReaders.Stage
-	7,  // 22: furrow.steplog.v1.Input.position:type_name -> furrow.steplog.v1.Position
-	11, // 23: furrow.steplog.v1.Producer.request_start:type_name -> furrow.steplog.v1.Producer
-	12, // 24: furrow.steplog.v1.Producer.clients:type_name -> furrow.steplog.v1.ClientPosition
-	11, // 25: furrow.steplog.v1.Published.producer:type_name -> furrow.steplog.v1.Producer
-	17, // 26: furrow.steplog.v1.Output.routes:type_name -> furrow.steplog.v1.Route
-	7,  // 27: furrow.steplog.v1.Cursor.position:type_name -> furrow.steplog.v1.Position
-	28, // 28: furrow.steplog.v1.Cursor.scope:type_name -> furrow.v1.ConsumerScope
-	26, // 29: furrow.steplog.v1.Checkpoint.state:type_name -> furrow.steplog.v1.State
-	7,  // 30: furrow.steplog.v1.EdgePosition.position:type_name -> furrow.steplog.v1.Position
-	7,  // 31: furrow.steplog.v1.DeadLetter.position:type_name -> furrow.steplog.v1.Position
-	10, // 32: furrow.steplog.v1.State.inputs:type_name -> furrow.steplog.v1.Input
-	24, // 33: furrow.steplog.v1.State.outputs:type_name -> furrow.steplog.v1.EdgePosition
-	11, // 34: furrow.steplog.v1.State.producers:type_name -> furrow.steplog.v1.Producer
-	19, // 35: furrow.steplog.v1.State.timers:type_name -> furrow.steplog.v1.Timer
-	20, // 36: furrow.steplog.v1.State.cursors:type_name -> furrow.steplog.v1.Cursor
-	24, // 37: furrow.steplog.v1.State.acknowledged:type_name -> furrow.steplog.v1.EdgePosition
-	21, // 38: furrow.steplog.v1.State.failures:type_name -> furrow.steplog.v1.Failure
-	13, // 39: furrow.steplog.v1.State.producer_fences:type_name -> furrow.steplog.v1.ProducerFence
-	24, // 40: furrow.steplog.v1.State.generation_starts:type_name -> furrow.steplog.v1.EdgePosition
-	25, // 41: furrow.steplog.v1.State.dead_letters:type_name -> furrow.steplog.v1.DeadLetter
-	9,  // 42: furrow.steplog.v1.State.layout_readers:type_name -> furrow.steplog.v1.LayoutReaders
-	1,  // 43: furrow.steplog.v1.State.import_phase:type_name -> furrow.steplog.v1.ImportPhase
-	0,  // 44: furrow.steplog.v1.State.code_kind:type_name -> furrow.steplog.v1.CodeKind
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	6,  // 11: furrow.steplog.v1.Record.batched_steps:type_name -> furrow.steplog.v1.BatchedStep
+	5,  // 12: furrow.steplog.v1.Record.input_range:type_name -> furrow.steplog.v1.InputRange
+	9,  // 13: furrow.steplog.v1.BatchedStep.step:type_name -> furrow.steplog.v1.Step
+	11, // 14: furrow.steplog.v1.Step.upstream:type_name -> furrow.steplog.v1.Input
+	15, // 15: furrow.steplog.v1.Step.published:type_name -> furrow.steplog.v1.Published
+	20, // 16: furrow.steplog.v1.Step.timer:type_name -> furrow.steplog.v1.Timer
+	16, // 17: furrow.steplog.v1.Step.recorded_values:type_name -> furrow.steplog.v1.RecordedValue
+	17, // 18: furrow.steplog.v1.Step.outputs:type_name -> furrow.steplog.v1.Output
+	19, // 19: furrow.steplog.v1.Step.timer_changes:type_name -> furrow.steplog.v1.TimerChange
+	10, // 20: furrow.steplog.v1.Step.layout_readers:type_name -> furrow.steplog.v1.LayoutReaders
+	28, // 21: furrow.steplog.v1.LayoutReaders.current:type_name -> furrow.steplog.v1.LayoutReaders.Stage
+	28, // 22: furrow.steplog.v1.LayoutReaders.former:type_name -> furrow.steplog.v1.LayoutReaders.Stage
+	8,  // 23: furrow.steplog.v1.Input.position:type_name -> furrow.steplog.v1.Position
+	12, // 24: furrow.steplog.v1.Producer.request_start:type_name -> furrow.steplog.v1.Producer
+	13, // 25: furrow.steplog.v1.Producer.clients:type_name -> furrow.steplog.v1.ClientPosition
+	12, // 26: furrow.steplog.v1.Published.producer:type_name -> furrow.steplog.v1.Producer
+	18, // 27: furrow.steplog.v1.Output.routes:type_name -> furrow.steplog.v1.Route
+	8,  // 28: furrow.steplog.v1.Cursor.position:type_name -> furrow.steplog.v1.Position
+	29, // 29: furrow.steplog.v1.Cursor.scope:type_name -> furrow.v1.ConsumerScope
+	27, // 30: furrow.steplog.v1.Checkpoint.state:type_name -> furrow.steplog.v1.State
+	8,  // 31: furrow.steplog.v1.EdgePosition.position:type_name -> furrow.steplog.v1.Position
+	8,  // 32: furrow.steplog.v1.DeadLetter.position:type_name -> furrow.steplog.v1.Position
+	11, // 33: furrow.steplog.v1.State.inputs:type_name -> furrow.steplog.v1.Input
+	25, // 34: furrow.steplog.v1.State.outputs:type_name -> furrow.steplog.v1.EdgePosition
+	12, // 35: furrow.steplog.v1.State.producers:type_name -> furrow.steplog.v1.Producer
+	20, // 36: furrow.steplog.v1.State.timers:type_name -> furrow.steplog.v1.Timer
+	21, // 37: furrow.steplog.v1.State.cursors:type_name -> furrow.steplog.v1.Cursor
+	25, // 38: furrow.steplog.v1.State.acknowledged:type_name -> furrow.steplog.v1.EdgePosition
+	22, // 39: furrow.steplog.v1.State.failures:type_name -> furrow.steplog.v1.Failure
+	14, // 40: furrow.steplog.v1.State.producer_fences:type_name -> furrow.steplog.v1.ProducerFence
+	25, // 41: furrow.steplog.v1.State.generation_starts:type_name -> furrow.steplog.v1.EdgePosition
+	26, // 42: furrow.steplog.v1.State.dead_letters:type_name -> furrow.steplog.v1.DeadLetter
+	10, // 43: furrow.steplog.v1.State.layout_readers:type_name -> furrow.steplog.v1.LayoutReaders
+	1,  // 44: furrow.steplog.v1.State.import_phase:type_name -> furrow.steplog.v1.ImportPhase
+	0,  // 45: furrow.steplog.v1.State.code_kind:type_name -> furrow.steplog.v1.CodeKind
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_furrow_steplog_v1_steplog_proto_init() }
@@ -2887,7 +3016,7 @@ func file_furrow_steplog_v1_steplog_proto_init() {
 		(*Entry_Record)(nil),
 		(*Entry_Fragment)(nil),
 	}
-	file_furrow_steplog_v1_steplog_proto_msgTypes[6].OneofWrappers = []any{
+	file_furrow_steplog_v1_steplog_proto_msgTypes[7].OneofWrappers = []any{
 		(*Step_Upstream)(nil),
 		(*Step_Published)(nil),
 		(*Step_Timer)(nil),
@@ -2898,7 +3027,7 @@ func file_furrow_steplog_v1_steplog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_steplog_v1_steplog_proto_rawDesc), len(file_furrow_steplog_v1_steplog_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,158 @@
+package gateway
+
+import (
+	"hash/crc32"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
+	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/task"
+)
+
+const (
+	// MaxRangeBytes bounds the data of one call of StageRange.
+	MaxRangeBytes = 256 << 10
+	// UploadWindowBytes bounds the unanswered ranges of one upload. It is below windowBytes, so that no Publish overtakes them.
+	UploadWindowBytes = 1 << 20
+	// uploadRangeBytes is small, because other messages to the same node wait for the ranges in flight.
+	uploadRangeBytes = 64 << 10
+)
+
+// StagedPayload names a payload that travels in ranges.
+type StagedPayload struct {
+	Size int
+	// Checksum is the payload's CRC-32.
+	Checksum uint32
+}
+
+// PayloadRange is a part of the payload of a producer's message. Without Data, it asks for the offset at which to continue.
+type PayloadRange struct {
+	StagedPayload
+	Producer string
+	Sequence uint64
+	Offset   int
+	Data     []byte
+}
+
+// GetMaxPayloadBytes returns the size of the largest payload that all nodes of the cluster accept.
+func (g *Gateway) GetMaxPayloadBytes() int {
+	if g.control.State().HasProtocol4() {
+		return task.MaxMessageBytes
+	}
+	return task.MaxInlineBytes
+}
+
+func (g *Gateway) checkPayloadSize(payloadBytes int, isStaged bool) error {
+	switch limit := g.GetMaxPayloadBytes(); {
+	case payloadBytes > task.MaxMessageBytes:
+		return errcode.New(errcode.TooLarge, "payload has %d bytes, limit %d", payloadBytes, task.MaxMessageBytes)
+	case payloadBytes > limit:
+		return errcode.New(errcode.TooLarge, "payload has %d bytes, limit %d until every node has protocol version 4", payloadBytes, limit)
+	case isStaged && !g.control.State().HasProtocol4():
+		return errcode.New(errcode.InvalidArgument, "a payload cannot be staged until every node has protocol version 4")
+	}
+	return nil
+}
+
+// StageRange sends a part of a payload to a task without inputs. done receives the size of the prefix that the task has,
+// which is less than the end of the range if the task lacks an earlier one. A Message with Staged may follow the last range at once.
+func (g *Gateway) StageRange(id ident.TaskID, added PayloadRange, done func(stagedBytes int, err error)) (cancel func()) {
+	err := g.checkPayloadSize(added.Size, true)
+	if err == nil && (added.Sequence == 0 || added.Size <= 0 || added.Offset < 0 || len(added.Data) > min(MaxRangeBytes, added.Size-added.Offset)) {
+		err = errcode.New(errcode.InvalidArgument, "the range of message %d has %d bytes at offset %d of %d; expected a sequence from 1, "+
+			"and at most %d bytes within the payload", added.Sequence, len(added.Data), added.Offset, added.Size, MaxRangeBytes)
+	}
+	if err == nil && !g.hasQueueCapacity(id.Pipeline(), len(added.Data)) {
+		err = g.newQueueFullError()
+	}
+	if err == nil {
+		err = checkName("producer", added.Producer)
+	}
+	if err != nil {
+		return g.failLater(err, func(err error) { done(0, err) })
+	}
+	return g.sendRange(id, platform.ClassData, added, done)
+}
+
+func (g *Gateway) sendRange(id ident.TaskID, class platform.Class, added PayloadRange, done func(stagedBytes int, err error)) (cancel func()) {
+	queue := g.getQueue(producerKey{task: id, producer: added.Producer, hasRanges: true})
+	queue.class = class
+	operation := &proxypb.Request_StageRange{StageRange: &steplogpb.InputRange{
+		Producer: added.Producer, Sequence: added.Sequence, PayloadBytes: uint32(added.Size), Checksum: added.Checksum, Offset: uint32(added.Offset), Data: added.Data,
+	}}
+	queued := queue.add(&proxypb.Request{Operation: operation}, func(reply *proxypb.Reply, err error) { done(int(reply.GetStagedBytes()), err) })
+	queue.advanceRequests()
+	return queued.cancel
+}
+
+// upload stages the payload of a request whose caller has passed all of it. The request is sent when that is complete.
+type upload struct {
+	request *request
+	payload []byte
+	header  PayloadRange
+	// cancels has an element for each unanswered range. sentBytes is the end of the last one.
+	cancels   []func()
+	sentBytes int
+	isStaged  bool
+	err       error
+}
+
+// detachPayload replaces a large payload of publish by its name, and returns its upload, or nil.
+func (g *Gateway) detachPayload(publish *proxypb.Publish) *upload {
+	if len(publish.Messages) != 1 || len(publish.Messages[0].Payload) <= maxOrderedBytes || !g.control.State().HasProtocol4() {
+		return nil
+	}
+	message := publish.Messages[0]
+	staged := StagedPayload{Size: len(message.Payload), Checksum: crc32.ChecksumIEEE(message.Payload)}
+	created := &upload{payload: message.Payload, header: PayloadRange{StagedPayload: staged, Producer: publish.Producer, Sequence: publish.FirstSequence}}
+	message.Payload, message.StagedBytes, message.StagedChecksum = nil, uint32(staged.Size), staged.Checksum
+	return created
+}
+
+// advance reports whether the task has the payload. Otherwise the request's queue advances when it has, or after an error. u may be nil.
+func (u *upload) advance() (isStaged bool) {
+	if u != nil && !u.isStaged && u.err == nil && len(u.cancels) == 0 {
+		u.sentBytes = 0
+		u.sendRange(0, 0)
+	}
+	return u == nil || u.isStaged
+}
+
+// stop lets the next advance ask again what the task has. u may be nil.
+func (u *upload) stop() {
+	if u != nil {
+		for _, cancel := range u.cancels {
+			cancel()
+		}
+		u.cancels, u.isStaged = nil, false
+	}
+}
+
+func (u *upload) sendRange(offset, end int) {
+	added, queue := u.header, u.request.queue
+	added.Offset, added.Data = offset, u.payload[offset:end]
+	u.cancels = append(u.cancels, queue.gateway.sendRange(queue.task, queue.class, added, func(stagedBytes int, err error) {
+		u.cancels = u.cancels[1:]
+		if err != nil || stagedBytes < end || stagedBytes >= len(u.payload) {
+			u.stop()
+			u.isStaged, u.err = err == nil && stagedBytes >= len(u.payload), err
+			queue.advanceRequests()
+			return
+		}
+		u.sentBytes = max(u.sentBytes, stagedBytes)
+		u.fillWindow()
+	}))
+}
+
+// fillWindow leaves few ranges in the queue of the network, where they cannot be withdrawn.
+func (u *upload) fillWindow() {
+	queue := u.request.queue
+	for u.sentBytes < len(u.payload) && len(u.cancels) < UploadWindowBytes/uploadRangeBytes &&
+		(len(u.cancels) == 0 || queue.gateway.env.Network.QueuedBytes(queue.location.Node) < 2*uploadRangeBytes) {
+		offset := u.sentBytes
+		u.sentBytes = min(len(u.payload), offset+uploadRangeBytes)
+		u.sendRange(offset, u.sentBytes)
+	}
+}
