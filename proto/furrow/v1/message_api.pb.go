@@ -29,7 +29,7 @@ type Message struct {
 	// At most 16 MiB. A larger payload, of up to 256 MiB, must be staged.
 	Payload []byte `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
 	// Replaces payload by one whose ranges were sent before. The message needs a producer, and a request of its own. That fails
-	// with UNAVAILABLE if the node or task has lost a range; ask for the offset again, and continue there.
+	// with CONFLICT if the task or spool lacks a range; ask for the offset again, and continue there.
 	Staged        *StagedPayload `protobuf:"bytes,3,opt,name=staged,proto3" json:"staged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -12,6 +12,7 @@ import (
 	"furrow.example/furrow/internal/node/dataplane/gateway"
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
 	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/testing/simulator"
 )
 
 // slowNetwork delays each large message by 20 s, and lets small ones overtake it, as the real transport does.
@@ -40,9 +41,10 @@ func (n *slowNetwork) Send(to string, service platform.Service, class platform.C
 
 func (n *slowNetwork) QueuedBytes(string) int { return n.queuedBytes }
 
+// From protocol version 4, such a message travels in ranges.
 func TestLargeMessageCrossesSlowLinkOnce(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, 3)
+	f := startFixtureWithOptions(t, simulator.Options{Seed: 1, NodeCount: 3, ProtocolVersion: 3}, "identity")
 	node := f.Node(f.GetTask(f.task).Standby)
 	env := node.Env
 	network := &slowNetwork{Network: node.Control.RelayedNetwork(), clock: env.Clock}

@@ -19,7 +19,7 @@ type Message struct {
 	Key     string
 	Payload []byte
 	// Staged, if not zero, replaces Payload by one that StageRange has sent. The message must be the only one of its call,
-	// which fails with UNAVAILABLE if the task lacks a part of it.
+	// which may fail with ErrLacksPayload.
 	Staged StagedPayload
 	// ClientHash and ClientSequence are those of steplogpb.Producer. Only a spool sets them.
 	ClientHash     uint32

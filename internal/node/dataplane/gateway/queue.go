@@ -298,8 +298,7 @@ func (q *requestQueue) handleReply(answered *request, reply *proxypb.Reply) {
 		return
 	}
 	if reply.LacksPayload && answered.upload == nil {
-		err := errcode.New(errcode.Unavailable, "task %s lacks a part of the staged payload of producer %q; stage it again", q.task, q.producer)
-		reply = &proxypb.Reply{Outcome: proxypb.Outcome_OUTCOME_COMPLETE, Error: proxy.EncodeError(err)}
+		reply.Outcome = proxypb.Outcome_OUTCOME_COMPLETE
 	}
 	if !answered.isComplete() {
 		answered.reply = reply
@@ -310,7 +309,11 @@ func (q *requestQueue) handleReply(answered *request, reply *proxypb.Reply) {
 	}
 
 	for len(q.requests) > 0 && q.requests[0].isComplete() {
-		if err := proxy.DecodeError(q.requests[0].reply.Error); err != nil {
+		err := proxy.DecodeError(q.requests[0].reply.Error)
+		if q.requests[0].reply.LacksPayload {
+			err = ErrLacksPayload
+		}
+		if err != nil {
 			q.failAll(err)
 			return
 		}

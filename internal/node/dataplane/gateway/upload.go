@@ -20,6 +20,9 @@ const (
 	uploadRangeBytes = 64 << 10
 )
 
+// ErrLacksPayload is the error of a Message with Staged, if its receiver has not received all ranges, or has lost them.
+var ErrLacksPayload = errcode.New(errcode.Conflict, "a part of the staged payload is missing; request its offset, and send the rest")
+
 // StagedPayload names a payload that travels in ranges.
 type StagedPayload struct {
 	Size int
