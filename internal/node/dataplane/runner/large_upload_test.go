@@ -100,6 +100,7 @@ func (f *uploadFixture) requireChecksum(resultCount int, payloads ...[]byte) {
 func TestUploadResumesAfterAFailover(t *testing.T) {
 	t.Parallel()
 	f, payload := startUploadFixture(t, "stateful"), drawPayload(1, 12<<20)
+	f.World.Link.BytesPerSecond = 2 << 20
 	f.gateway.Publish(f.source, "camera", 1, nil, []gateway.Message{{Payload: payload}}, func(_ gateway.ProducerPosition, err error) { require.NoError(t, err) })
 	f.waitUntil("two thirds are staged", func() bool { return f.stagedBytes > len(payload)*2/3 })
 	f.failOver(f.source)
