@@ -47,6 +47,26 @@ func (l *Log) allowsForwarding(f *follower) bool {
 		l.detector.Health(f.member.Name) == detector.Alive
 }
 
+// sendChainedTail sends new entries to forwarder alone. A write can be passed on only if target needs it next, so the
+// follower that is ahead waits for the other. The window of target bounds what the forwarder has to queue.
+func (l *Log) sendChainedTail(forwarder, target *follower) {
+	findNext := func(f *follower) uint64 { return l.layout.FindMissing(f.sent, l.commitIndex+1) }
+	alignTarget := func() (isAligned bool) {
+		lastIndex := min(l.lastIndex, findNext(forwarder)-1)
+		target.isWaitingForDisk = l.sendEntries(target, nil, platform.ClassData, l.commitIndex+1, lastIndex, l.countTailBudget(target))
+		return findNext(target) >= findNext(forwarder)
+	}
+	if !alignTarget() {
+		return
+	}
+	budgetBytes := l.countTailBudget(forwarder)
+	if findNext(target) == findNext(forwarder) {
+		budgetBytes = min(budgetBytes, l.countTailBudget(target))
+	}
+	forwarder.isWaitingForDisk = l.sendEntries(forwarder, target, platform.ClassData, l.commitIndex+1, l.lastIndex, budgetBytes)
+	alignTarget() // A write may have straddled the position of target, or its disk may be full.
+}
+
 // canForward reports whether extent is what target must be sent next, and fits on its disk.
 func (l *Log) canForward(target *follower, extent manifest.Extent, byteCount int) bool {
 	return l.layout.FindMissing(target.sent, l.commitIndex+1) == extent.First &&

@@ -97,11 +97,14 @@ func (l *Log) replicateTail() {
 			f.progressTime = l.env.Clock.Now()
 		}
 	}
-	if forwarder, target := l.chooseForwarder(); forwarder != nil {
-		l.sendTail(forwarder, target)
+	forwarder, target := l.chooseForwarder()
+	if forwarder != nil {
+		l.sendChainedTail(forwarder, target)
 	}
 	for _, f := range written {
-		l.sendTail(f, nil)
+		if f != forwarder && f != target {
+			f.isWaitingForDisk = l.sendEntries(f, nil, platform.ClassData, l.commitIndex+1, l.lastIndex, l.countTailBudget(f))
+		}
 		if l.isNoticeDue(f) {
 			l.sendEmptyWrite(f)
 		}
@@ -109,13 +112,12 @@ func (l *Log) replicateTail() {
 	}
 }
 
-// sendTail sends f the uncommitted entries that fit in its window. f passes them on to target, unless that is nil.
-func (l *Log) sendTail(f, target *follower) {
-	windowBytes := maxWriteBytes
-	if f.hasAnswered {
-		windowBytes = 2 * int(l.window.ComputeLimitBytes(flowcontrol.LinkUsage{}))
+// countTailBudget returns the size of the uncommitted entries that still fit in the window of f.
+func (l *Log) countTailBudget(f *follower) int {
+	if !f.hasAnswered {
+		return maxWriteBytes - f.tail.byteCount
 	}
-	f.isWaitingForDisk = l.sendEntries(f, target, platform.ClassData, l.commitIndex+1, l.lastIndex, windowBytes-f.tail.byteCount)
+	return 2*int(l.window.ComputeLimitBytes(flowcontrol.LinkUsage{})) - f.tail.byteCount
 }
 
 // sendEntries sends the local entries from firstIndex to lastIndex that f neither holds nor has been sent, until
