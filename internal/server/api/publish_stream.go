@@ -131,8 +131,9 @@ func (p *publishSession) handleRequest(request *furrowv1.PublishStreamRequest) e
 // finishBatch runs on the event loop. Acknowledgements are cumulative, so none may follow a failed batch.
 func (p *publishSession) finishBatch(batch *committedBatch, err error) {
 	if errors.Is(err, gateway.ErrLacksPayload) { // The next stream requests the offset.
-		p.fail(errcode.New(errcode.Unavailable, "task %s has lost a part of the staged payload", p.task))
-	} else if err != nil {
+		err = errcode.New(errcode.Unavailable, "task %s has lost a part of the staged payload", p.task)
+	}
+	if err != nil {
 		p.fail(err)
 	} else if p.ctx.Err() == nil && batch.lastSequence > p.committed.Load().lastSequence {
 		p.committed.Store(batch)

@@ -68,10 +68,10 @@ func TestDisksBeyondEveryCheckpointLevelDrain(t *testing.T) {
 func TestStatusReportsAMessageThatExceedsTheDisk(t *testing.T) {
 	t.Parallel()
 	c := startChain(t, 1, 3)
-	c.setDiskCapacity(1 << 20)
-	c.publish(1, 1<<20)
+	c.setDiskCapacity(500_000)
+	c.publish(1, 500_000) // A larger one is staged, and refused at once.
 	c.waitUntil("the source is blocked", func() bool { return c.GetTaskStatus(c.source).State == taskstatus.Blocked })
-	require.Regexp(t, `requires \d{7} free bytes: \d+ of 1048576 are free`, c.GetTaskStatus(c.source).Reason)
+	require.Regexp(t, `requires \d{6,7} free bytes: \d+ of 500000 are free`, c.GetTaskStatus(c.source).Reason)
 
 	c.setDiskCapacity(8 << 20)
 	c.requireDelivery()

@@ -1,6 +1,8 @@
 package replog
 
 import (
+	"slices"
+
 	"furrow.example/furrow/internal/node/controlplane/detector"
 	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
 	"furrow.example/furrow/internal/node/dataplane/replog/manifest"
@@ -65,6 +67,12 @@ func (l *Log) sendChainedTail(forwarder, target *follower) {
 	}
 	forwarder.isWaitingForDisk = l.sendEntries(forwarder, target, platform.ClassData, l.commitIndex+1, l.lastIndex, budgetBytes)
 	alignTarget() // A write may have straddled the position of target, or its disk may be full.
+}
+
+// hasOversizedWrite reports whether f has yet to acknowledge an entry that exceeds maxWriteBytes. On a slow link, passing that on
+// delays the replies of f for seconds, so the other follower should not wait for the chain. f may be nil.
+func (f *follower) hasOversizedWrite() bool {
+	return f != nil && slices.ContainsFunc(f.tail.writes, func(write sentWrite) bool { return write.byteCount > 2*maxWriteBytes })
 }
 
 // canForward reports whether extent is what target must be sent next, and fits on its disk.

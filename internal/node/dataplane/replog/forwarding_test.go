@@ -49,6 +49,24 @@ func TestBacklogCrossesTheUplinkOfTheOwnerOnce(t *testing.T) {
 	}
 }
 
+func TestBurstOfEntriesStaysInTheChainUnderLoss(t *testing.T) {
+	t.Parallel()
+	const entryCount, entryBytes = 128, 32 << 10
+	c, owner := startLog(t, 5, 1)
+	c.Link = sim.Link{Delay: testRoundTrip / 2, Loss: 0.01, BytesPerSecond: testLinkBytesPerSecond, HasTransport: true}
+	c.RunFor(2 * time.Second)
+	directCount := 0
+	c.interceptMessages(func(_ sim.Packet, message *replogpb.Message) bool {
+		if write := message.GetWrite(); write.GetForwardTo() == nil && write.GetOwner() == "" {
+			directCount += len(write.GetEntries().GetData())
+		}
+		return true
+	})
+	owner.appendEntries(entryCount, entryBytes)
+	owner.waitUntilCommitted(10 * time.Second)
+	require.Less(t, directCount, entryCount/10)
+}
+
 func TestOwnerWithAnIdleUplinkSendsToBothFollowers(t *testing.T) {
 	t.Parallel()
 	c, owner := startLog(t, 5, 1)
