@@ -3,6 +3,7 @@
 package defects
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"os"
@@ -22,7 +23,9 @@ var isPlanting = flag.Bool("plant", false, "build each defect and run its check,
 // defect replaces the only occurrence of original in file by mutated.
 type defect struct {
 	name, file, original, mutated string
-	check                         check
+	// further has the other replacements of a defect that needs several.
+	further []defect
+	check   check
 }
 
 // check is a test that must fail with output that matches failurePattern.
@@ -34,26 +37,34 @@ func readFile(t *testing.T, path string) string {
 	return string(content)
 }
 
-func (d defect) mutateSource(t *testing.T) string {
-	source := readFile(t, filepath.Join(repositoryRoot, d.file))
-	require.Equal(t, 1, strings.Count(source, d.original), "occurrences of %q in %s", d.original, d.file)
-	return strings.Replace(source, d.original, d.mutated, 1)
+// mutateSources returns the new content of each file.
+func (d defect) mutateSources(t *testing.T) map[string]string {
+	sources := map[string]string{}
+	for _, part := range append([]defect{d}, d.further...) {
+		source := cmp.Or(sources[part.file], readFile(t, filepath.Join(repositoryRoot, part.file)))
+		require.Equal(t, 1, strings.Count(source, part.original), "occurrences of %q in %s", part.original, part.file)
+		sources[part.file] = strings.Replace(source, part.original, part.mutated, 1)
+	}
+	return sources
 }
 
 func (d defect) writeOverlay(t *testing.T) (overlayPath string) {
-	directory := t.TempDir()
-	mutatedPath, overlayPath := filepath.Join(directory, "mutated.go"), filepath.Join(directory, "overlay.json")
-	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {d.file: mutatedPath}})
+	mutatedPaths := map[string]string{}
+	for file, source := range d.mutateSources(t) {
+		mutatedPaths[file] = filepath.Join(t.TempDir(), "mutated.go")
+		require.NoError(t, os.WriteFile(mutatedPaths[file], []byte(source), 0o600))
+	}
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": mutatedPaths})
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(mutatedPath, []byte(d.mutateSource(t)), 0o600))
+	overlayPath = filepath.Join(t.TempDir(), "overlay.json")
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
 	return overlayPath
 }
 
 func TestCatalogMatchesTheSource(t *testing.T) {
-	for _, planted := range slices.Concat(catalog, connectorCatalog, takeoverCatalog, perNodeCatalog) {
+	for _, planted := range slices.Concat(catalog, scarcityCatalog, connectorCatalog, takeoverCatalog, perNodeCatalog) {
 		t.Run(planted.name, func(t *testing.T) {
-			planted.mutateSource(t)
+			planted.mutateSources(t)
 			testFiles, err := filepath.Glob(filepath.Join(repositoryRoot, planted.check.directory, "*_test.go"))
 			require.NoError(t, err)
 			require.True(t, slices.ContainsFunc(testFiles, func(path string) bool {
@@ -67,7 +78,7 @@ func TestEveryDefectIsCaught(t *testing.T) {
 	if !*isPlanting {
 		t.Skip("run `make defects`")
 	}
-	for _, planted := range slices.Concat(catalog, connectorCatalog, takeoverCatalog, perNodeCatalog) {
+	for _, planted := range slices.Concat(catalog, scarcityCatalog, connectorCatalog, takeoverCatalog, perNodeCatalog) {
 		t.Run(planted.name, func(t *testing.T) {
 			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", planted.writeOverlay(t),
 				"-run", "^"+planted.check.testName+"$", "./"+planted.check.directory)

@@ -72,6 +72,7 @@ func runDefinitionBenchmark(b *testing.B, name string, definition scenario.Scena
 		b.ReportMetric(float64(result.FalseFailoverCount), "false-failovers")
 		b.ReportMetric(float64(result.UndeliveredCount), "undelivered")
 		b.ReportMetric(float64(result.SentBytes)/1e6, "sent-MB")
+		b.ReportMetric(float64(len(result.Goodput))-definition.Duration.Seconds(), "drain-s")
 		b.ReportMetric(float64(result.DiskBytes)/1e6, "written-MB")
 		if result.Failover.Count > 0 {
 			b.ReportMetric(result.Failover.P50, "failover-p50-ms")

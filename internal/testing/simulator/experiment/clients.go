@@ -72,8 +72,11 @@ func (p *producer) scheduleMessage() {
 }
 
 func (p *producer) publish(publication workload.Publication) {
-	header{scheduledAt: p.experiment.World.Now(), sender: publication.Record.Message.Sender}.encodeInto(publication.Payload)
-	p.experiment.meter.undeliveredCount++
+	sender := publication.Record.Message.Sender
+	published := header{scheduledAt: p.experiment.World.Now(), sender: sender, filteringStage: p.experiment.drawFilteringStage(sender)}
+	if published.encodeInto(publication.Payload); published.filteringStage == noStage {
+		p.experiment.meter.undeliveredCount++
+	}
 	partition := p.partitions[task.SelectPartition(publication.Key, len(p.partitions))]
 	partition.pending = append(partition.pending, gateway.Message{Key: publication.Key, Payload: publication.Payload})
 	partition.sendMessages()

@@ -85,9 +85,9 @@ func checkSupport(definition *scenario.Scenario) error {
 		}
 		var inputs []string
 		for _, stage := range pipeline.Stages {
-			if !slices.Equal(stage.Inputs, inputs) || *stage.OutputsPerInput != 1 {
+			if !slices.Equal(stage.Inputs, inputs) || *stage.OutputsPerInput > 1 {
 				problems = append(problems, fmt.Errorf(
-					"stage %s is not simulated: expected inputs %v and outputs_per_input 1", stage.Name, inputs))
+					"stage %s is not simulated: expected inputs %v and outputs_per_input of at most 1", stage.Name, inputs))
 			}
 			inputs = []string{stage.Name}
 		}

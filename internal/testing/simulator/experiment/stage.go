@@ -3,6 +3,7 @@ package experiment
 import (
 	"encoding/binary"
 	"io"
+	"math"
 	"time"
 
 	"furrow.example/furrow/checker"
@@ -15,7 +16,8 @@ import (
 
 const (
 	stageHandler = "experiment_stage"
-	headerBytes  = 20
+	headerBytes  = 21
+	noStage      = math.MaxUint8
 )
 
 // header starts every payload. sender and epoch name the instance that computed it.
@@ -23,23 +25,27 @@ type header struct {
 	scheduledAt time.Duration
 	epoch       uint64
 	sender      checker.EndpointID
+	// filteringStage is the index of the stage that emits nothing for the message, or noStage.
+	filteringStage uint8
 }
 
 func (h header) encodeInto(payload []byte) {
 	binary.BigEndian.PutUint64(payload, uint64(h.scheduledAt))
 	binary.BigEndian.PutUint64(payload[8:], h.epoch)
 	binary.BigEndian.PutUint32(payload[16:], uint32(h.sender))
+	payload[20] = h.filteringStage
 }
 
 func decodeHeader(payload []byte) header {
 	return header{
-		scheduledAt: time.Duration(binary.BigEndian.Uint64(payload)),
-		epoch:       binary.BigEndian.Uint64(payload[8:]),
-		sender:      checker.EndpointID(binary.BigEndian.Uint32(payload[16:])),
+		scheduledAt:    time.Duration(binary.BigEndian.Uint64(payload)),
+		epoch:          binary.BigEndian.Uint64(payload[8:]),
+		sender:         checker.EndpointID(binary.BigEndian.Uint32(payload[16:])),
+		filteringStage: payload[20],
 	}
 }
 
-// stageTask emits one output for each input, and has a state of the stage's size.
+// stageTask emits at most one output for each input, and has a state of the stage's size.
 type stageTask struct {
 	experiment *Experiment
 	id         checker.EndpointID
@@ -68,15 +74,28 @@ func (e *Experiment) newStageTask(config task.Config) (task.Task, error) {
 	return &stageTask{experiment: e, id: id, state: make([]byte, max(1, e.Plan.GetStage(id).StateSize))}, nil
 }
 
+// drawFilteringStage applies the outputs_per_input below 1 to a message of producer.
+func (e *Experiment) drawFilteringStage(producer checker.EndpointID) uint8 {
+	for index, stage := range e.Plan.Pipelines[e.Plan.Topology.Endpoints[producer].Pipeline].Template.Stages {
+		if !e.isFilling && e.World.DrawChance(1-*stage.OutputsPerInput) {
+			return uint8(index)
+		}
+	}
+	return noStage
+}
+
 func (t *stageTask) Process(ctx task.Context, message task.Message) error {
 	e, input, size := t.experiment, decodeHeader(message.Payload), len(message.Payload)
 	e.meter.observeOutput(input)
+	if int(input.filteringStage) == e.Plan.Topology.Endpoints[t.id].Stage {
+		return nil
+	}
 	if outputSize := e.Plan.GetStage(t.id).OutputSize; outputSize != (scenario.RandomSize{}) && !e.isFilling {
 		size = max(headerBytes, int(outputSize.Draw(e.World.Random)))
 	}
 	payload := make([]byte, size)
 	e.meter.tokens[t.id] = max(e.meter.tokens[t.id], ctx.Epoch())
-	header{scheduledAt: input.scheduledAt, epoch: ctx.Epoch(), sender: t.id}.encodeInto(payload)
+	header{scheduledAt: input.scheduledAt, epoch: ctx.Epoch(), sender: t.id, filteringStage: input.filteringStage}.encodeInto(payload)
 	ctx.Emit(message.Key, payload)
 	return nil
 }
