@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"furrow.example/furrow/client"
+	"furrow.example/furrow/internal/node/status/health"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
@@ -87,6 +88,17 @@ func describeNodeTasks(stage *furrowv1.PerNodeStatus) string {
 		description += fmt.Sprintf("; %d on an earlier revision", count)
 	}
 	return description
+}
+
+func listFailedNodeTasks(status *furrowv1.PipelineStatus) (names []string) {
+	for _, stage := range status.GetPerNodeStages() {
+		for _, task := range stage.GetTasks() {
+			if task.GetHealth().GetState() == health.Failed {
+				names = append(names, task.GetStage()+" on "+task.GetNode())
+			}
+		}
+	}
+	return names
 }
 
 func describePerNodeContents(status *furrowv1.PipelineStatus) (losses []string) {

@@ -178,6 +178,7 @@ func resumePipeline(ctx context.Context, in *invocation) error {
 			failedTasks = append(failedTasks, fmt.Sprintf("%s/%d", task.GetStage(), task.GetPartition()))
 		}
 	}
+	failedTasks = append(failedTasks, listFailedNodeTasks(status)...)
 	if status.GetIsPaused() {
 		in.Printf("Resumed pipeline %s.\n", name)
 	}

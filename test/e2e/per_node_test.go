@@ -126,3 +126,12 @@ func TestPerNodeStagesRunOutOfRangeAndAcrossAReboot(t *testing.T) {
 	d.requireFailure(`node node6 is draining`, "e\n", "publish", "survey", "--spool", "--address", d.drone.APIAddress)
 	d.waitForStatus("Per-node stage detect: 1 ended, 1 running")
 }
+
+func TestResumeNamesAFailedPerNodeTask(t *testing.T) {
+	t.Parallel()
+	d, tractor := startPerNodeFixture(t)
+	d.runCommand("", "pipeline", "update", d.writeFile("survey.yaml", strings.Replace(perNodePipeline, "dead_letter", "stop", 1)))
+	d.spoolLines(tractor, "unreadable\n")
+	d.waitForStatus("Per-node stage detect: 1 failed")
+	require.Contains(t, d.runCommand("", "pipeline", "resume", "survey"), "Restarted the failed tasks of pipeline survey: detect on node5.")
+}

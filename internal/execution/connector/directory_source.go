@@ -38,6 +38,8 @@ type takenFile struct {
 	version, contentHash uint64
 	modificationTime     int64
 	isRefused            bool
+	// damageCount is that of the step that took the file. After a change, the file may be the only copy, and is never deleted.
+	damageCount uint64
 	// isAcknowledged means that the file may be deleted, and scanNumber is that of the last scan that found it. They are not stored.
 	isAcknowledged bool
 	scanNumber     uint64
@@ -48,7 +50,7 @@ func (f *takenFile) encode() []byte {
 	if encoded = append(binary.BigEndian.AppendUint64(encoded, uint64(f.modificationTime)), 0); f.isRefused {
 		encoded[takenFileBytes-1] = 1
 	}
-	return encoded
+	return binary.AppendUvarint(encoded, f.damageCount)
 }
 
 // foundFile is a file that has had version since firstScanTime.
@@ -96,6 +98,7 @@ func (s *directorySource) restoreState(entries map[string][]byte) {
 				version: binary.BigEndian.Uint64(value), contentHash: binary.BigEndian.Uint64(value[8:]),
 				modificationTime: int64(binary.BigEndian.Uint64(value[16:])), isRefused: value[takenFileBytes-1] != 0,
 			}
+			s.taken[name].damageCount, _ = binary.Uvarint(value[takenFileBytes:])
 			s.restored = append(s.restored, s.taken[name])
 		}
 	}
@@ -153,7 +156,7 @@ func (s *directorySource) scanDirectory(tree *directoryTree, step *sourceStep) {
 		}
 		switch earlier, wasFound := previous[name]; {
 		case taken != nil && taken.version == found.version:
-			if taken.isAcknowledged {
+			if taken.isAcknowledged && taken.damageCount == step.damageCount {
 				s.work = append(s.work, found)
 			}
 		case !wasFound || earlier.version != found.version:
@@ -229,7 +232,7 @@ func (s *directorySource) processFile(tree *directoryTree, found foundFile, step
 
 // takeFile only stores the new version of a file whose content has been taken under its name.
 func (s *directorySource) takeFile(file *os.File, size int64, found foundFile, step *sourceStep) error {
-	current, content := &takenFile{isRefused: size > task.MaxMessageBytes, contentHash: uint64(size)}, []byte(nil)
+	current, content := &takenFile{isRefused: size > task.MaxMessageBytes, contentHash: uint64(size), damageCount: step.damageCount}, []byte(nil)
 	if !current.isRefused {
 		_ = file.Sync() // A power loss would leave a part of the file, which is another content. A read-only medium refuses the call.
 		var status unix.Stat_t

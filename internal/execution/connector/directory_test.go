@@ -130,6 +130,24 @@ func TestDirectorySourceDeletesOnlyAcknowledgedContent(t *testing.T) {
 	f.requireOutputs("a=1")
 }
 
+func TestDirectorySourceKeepsFilesWhoseOutputsMayBeDamaged(t *testing.T) {
+	t.Parallel()
+	f := newDirectoryFixture(t)
+	f.writeFiles("1", "before")
+	f.startSource("delete: true")
+	f.requireOutputs("before=1")
+	f.damageCount++
+	f.runCallbacks()
+	f.writeFiles("2", "after")
+	f.requireOutputs("after=2")
+	f.startBackend("")
+	f.requireNoOutput()
+	f.runCallbacks()
+	f.requireNoOutput()
+	require.FileExists(t, f.camera+"/before")
+	require.NoFileExists(t, f.camera+"/after")
+}
+
 func TestDirectorySourceCannotReachTheFilesOfItsNode(t *testing.T) {
 	t.Parallel()
 	f := newDirectoryFixture(t)

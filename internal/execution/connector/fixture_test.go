@@ -36,6 +36,8 @@ type fixture struct {
 	entries executor.EntryOverlay
 	tokens  []uint64
 	wakeups chan struct{}
+	// damageCount is that of the next steps.
+	damageCount uint64
 	// outputs and deadLetters have the form KEY=PAYLOAD.
 	outputs, deadLetters []string
 }
@@ -154,7 +156,7 @@ func (f *fixture) poll() error {
 		default:
 		}
 	}
-	err := f.backend.Process([]executor.Step{{Entries: &f.entries, OnInput: wake}}, func(result executor.Result) error {
+	err := f.backend.Process([]executor.Step{{Entries: &f.entries, OnInput: wake, DamageCount: f.damageCount}}, func(result executor.Result) error {
 		f.addResult(result)
 		return nil
 	})

@@ -32,9 +32,11 @@ type source interface {
 type sourceStep struct {
 	*instance
 	// wake may be called at any later time, on any goroutine.
-	wake      func()
-	result    executor.Result
-	byteCount int
+	wake func()
+	// damageCount is that of the executor.Step.
+	damageCount uint64
+	result      executor.Result
+	byteCount   int
 	// writes has the changes of the source's entries. A nil value deletes one.
 	writes    map[string][]byte
 	callbacks []func() error
@@ -90,7 +92,7 @@ func (b *sourceBackend) Process(steps []executor.Step, report func(executor.Resu
 		}
 		b.source.restoreState(entries)
 	}
-	step := &sourceStep{instance: b.instance, wake: steps[0].OnInput, writes: map[string][]byte{}}
+	step := &sourceStep{instance: b.instance, wake: steps[0].OnInput, damageCount: steps[0].DamageCount, writes: map[string][]byte{}}
 	if err := b.source.poll(step); err != nil {
 		return b.newRetry(err)
 	}

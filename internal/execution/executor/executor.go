@@ -111,6 +111,8 @@ type Step struct {
 	// OnInput is set for the step of a source, which calls it when another step may find input. It runs on the event loop,
 	// and an Instance replaces it with a function that any goroutine may call.
 	OnInput func()
+	// DamageCount changes, for a per-node source, whenever its node may have lost outputs of earlier steps, whose commit callbacks still run.
+	DamageCount uint64
 
 	// addSimulatedTime is nil outside the simulator.
 	addSimulatedTime func(time.Duration)

@@ -24,9 +24,10 @@ func extractSpec(pipeline *controlstate.Pipeline, stageIndex int, node string) *
 	return extracted
 }
 
-// isAdopted reports whether definition, which may be nil, is that of the pipeline's revision.
-func isAdopted(definition *nodetaskpb.Definition, pipeline *controlstate.Pipeline, stageIndex int) bool {
-	return definition.GetClusterRevision() == pipeline.Revision && spec.HasSameCode(definition.Spec.Stages[stageIndex], pipeline.Spec.Stages[stageIndex])
+// isAdopted reports whether definition, which may be nil, is that of the pipeline's revision. After a forced recovery, another
+// update can have the number of an adopted one.
+func isAdopted(definition *nodetaskpb.Definition, pipeline *controlstate.Pipeline, stageIndex int, node string) bool {
+	return definition.GetClusterRevision() == pipeline.Revision && proto.Equal(definition.Spec, extractSpec(pipeline, stageIndex, node))
 }
 
 // adoptRevision returns the definition that follows previous, which may be nil. The task may have missed any number of revisions.

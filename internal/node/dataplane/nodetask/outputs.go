@@ -67,7 +67,7 @@ func (o *outputs) routeOutput(output *steplogpb.Output, position uint64) {
 		} else if index := edge.Consumer(env.ID.Pipeline()).StageIndex(); !edge.IsClientEdge() && index < len(env.Pipeline.Spec.Stages) {
 			if stage := env.Pipeline.Spec.Stages[index]; spec.IsPerNode(stage) {
 				reader = spec.GetDefinedName(stage)
-			} else if len(output.Routes) == 1 && (o.run.parts == nil || !slices.Equal(o.run.router.ListReaders(), []string{stage.Name})) {
+			} else if output.IsAddressed {
 				added.Destination = spec.GetDefinedName(stage)
 			}
 		}

@@ -122,6 +122,7 @@ func (r *run) connectParts(history *steplog.History, spooled *outputs) {
 		Env: env, Appender: r.appender, Log: r.log, Inbox: noUpstream{}, Publishes: feed, Keyed: keyed,
 		Router: r.router, Retention: r.retention, Throttle: r.throttle, OnDeadLetter: func() {},
 		AfterAcknowledged: func(callback func()) { r.appender.AfterCommit(func() { feed.AfterAcknowledged(callback) }) },
+		GetDamageCount:    r.task.node.Spools.GetDamageCount,
 		TimerScope:        fmt.Sprintf("%s/%x/%d", r.Self.Name, r.Self.Incarnation, r.Epoch),
 	})
 	r.code = supervisor.NewRunning(r.supervisor, supervisor.RunningConfig{

@@ -143,13 +143,13 @@ func (s *Service) deleteStorage(deleted *storage) {
 	}
 }
 
-// ListStages returns the code that the tasks run, may need for a replay, or wait to adopt.
+// ListStages returns the code that the tasks run, may need for a replay, or wait to adopt. A task that has ended can resume.
 func (s *Service) ListStages() (stages []*furrowv1.StageSpec) {
 	for _, listed := range platform.ListSortedValues(s.tasks) {
 		if stage := listed.findStage(); stage != nil && s.Node.MeetsConstraints(stage) {
 			stages = append(stages, stage)
 		}
-		if definition := listed.definition; definition != nil && listed.run != nil {
+		if definition := listed.definition; definition != nil && !s.isRevoked {
 			stages = append(stages, definition.Spec.Stages[listed.id.StageIndex()])
 			for _, code := range definition.RetiredCode {
 				stages = append(stages, code.Stage)

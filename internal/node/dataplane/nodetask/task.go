@@ -72,7 +72,7 @@ func (t *task) followView() {
 	isEligible := t.node.Node.MeetsConstraints(stage)
 	isViewOlder := !t.node.isMember && pipeline.Revision < t.definition.GetClusterRevision()
 	switch {
-	case !isEligible || isViewOlder || isAdopted(t.definition, pipeline, t.id.StageIndex()):
+	case !isEligible || isViewOlder || isAdopted(t.definition, pipeline, t.id.StageIndex(), t.node.env.Self.Name):
 	case t.definition != nil && (!t.node.Artifacts.HasArtifacts(stage) || t.node.Secrets.ExplainMissingValue(stage) != ""):
 		t.adoptionAlarm.Reset(adoptionPollInterval)
 	default:

@@ -33,6 +33,7 @@ func (s *Service) checkDisk(writers []ident.Member) {
 		if writer.HasSameDisk(s.env.Self) {
 			s.verifyDiskMarks(writer, 0)
 		} else {
+			s.markLostOutputs(nil)
 			s.reportLoss("disk", nil, "the disk of node %s was corrupt; its intact spooled messages are kept, and others may be lost", s.env.Self.Name)
 			s.replaceWriter(writer)
 		}

@@ -170,7 +170,7 @@ func (s *spool) answerReads() {
 		var results []LocalResult
 		_, cursor, err := s.findLocalCursor(read.consumer)
 		if err == nil {
-			results = s.readResults(read, cursor)
+			results, err = s.readResults(read, cursor)
 		}
 		if err != nil || len(results) > 0 || read.hasReachedEnd && !read.mayWait {
 			s.reads = slices.DeleteFunc(s.reads, func(other *localRead) bool { return other == read })
@@ -180,10 +180,11 @@ func (s *spool) answerReads() {
 }
 
 // readResults advances read. If it finds no result, the cursor follows, because nothing else could acknowledge what it has skipped.
-func (s *spool) readResults(read *localRead, cursor *spoolpb.Cursor) (results []LocalResult) {
+// A damaged batch fails the read that would start with it.
+func (s *spool) readResults(read *localRead, cursor *spoolpb.Cursor) (results []LocalResult, err error) {
 	isAtCursor := read.position <= cursor.Position
 	read.position = max(read.position, cursor.Position)
-	for byteCount := 0; len(results) < read.maxCount; {
+	for byteCount := 0; len(results) < read.maxCount && err == nil; {
 		next, found := s.findStoredBatch(read.position >> indexBits)
 		if read.hasReachedEnd = !found || next.number >= max(s.state.FirstBatch, s.uploader.durableBatchEnd); read.hasReachedEnd {
 			break
@@ -191,7 +192,13 @@ func (s *spool) readResults(read *localRead, cursor *spoolpb.Cursor) (results []
 			s.progressAlarm.FireWithin(0)
 			break
 		}
-		batch, start := s.readBatch(next.number), next.number<<indexBits // The upload reports a damaged batch.
+		batch, start := s.readBatch(next.number), next.number<<indexBits
+		if batch == nil && len(results) > 0 {
+			break
+		} else if batch == nil {
+			err = errcode.New(errcode.Conflict, "outputs that the local consumer %q has not read are damaged on the disk of node %s; "+
+				"start the consumer again to read the later ones", cursor.Consumer, s.env.Self.Name)
+		}
 		prefix := s.formatIDPrefix(batch.GetIncarnation())
 		for index, message := range batch.GetMessages() {
 			position := start + uint64(index)
@@ -204,7 +211,7 @@ func (s *spool) readResults(read *localRead, cursor *spoolpb.Cursor) (results []
 	if len(results) == 0 && isAtCursor {
 		s.advanceCursor(cursor, read.position)
 	}
-	return results
+	return results, err
 }
 
 // findStoredBatch returns the first retained or pending batch whose number is at least number.

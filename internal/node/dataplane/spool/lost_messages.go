@@ -19,7 +19,9 @@ func (s *spool) markLost(producer *spoolpb.Producer, firstSequence uint64) {
 // reportDamage precedes the trim of a batch that cannot be read.
 func (s *spool) reportDamage(damaged batchInfo) {
 	s.reportLoss("damage", s.state.Target, "spooled messages were damaged on the disk of node %s, and the upload has skipped them", s.env.Self.Name)
-	s.markLost(damaged.producer, damaged.firstSequence)
+	if s.markLost(damaged.producer, damaged.firstSequence); s.isPerNodeOutput() || len(s.senders) > 0 {
+		s.markLostOutputs(s.state.Target)
+	}
 }
 
 // markSequenceGaps finds the producers of the batches that were already unreadable at the start.

@@ -66,6 +66,8 @@ type Service struct {
 	progressAlarm *platform.Alarm
 	// holdCount counts the spools that this run has held.
 	holdCount uint64
+	// damageCount is the result of GetDamageCount.
+	damageCount uint64
 }
 
 // New loads the stored spools, which may hold limitBytes together, and resumes their upload.
@@ -73,6 +75,7 @@ func New(env platform.Env, control Control, gateway *gateway.Gateway, limitBytes
 	s := &Service{env: env, control: control, gateway: gateway, spools: map[uint64]*spool{}, usage: Usage{LimitBytes: limitBytes}}
 	s.usedTargets = map[uint64]*spoolpb.Target{}
 	s.progressAlarm = platform.NewAlarm(env.Clock, s.announceProgress)
+	s.loadDamageCount()
 	s.checkDisk(s.loadSpools())
 	s.updateOutputHolds()
 	s.loadUsedTargets()

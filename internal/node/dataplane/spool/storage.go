@@ -36,6 +36,8 @@ const (
 	commitMarkerStream
 	// usedTargetStream has the Targets of Service.usedTargets.
 	usedTargetStream
+	// damageCountStream has Service.damageCount as a varint, at index 0.
+	damageCountStream
 )
 
 const (
@@ -192,7 +194,10 @@ func (s *spool) loadBatches() {
 
 // handleDamage rewrites the records that are also in memory. The uploader reports a damaged batch when it reaches it.
 func (s *Service) handleDamage(stream platform.Stream, index uint64) {
-	if stream.ID[1] > batchStream {
+	if stream.ID[1] == damageCountStream {
+		s.writeDamageCount()
+		return
+	} else if stream.ID[1] > batchStream {
 		s.env.Store.Delete(stream, index, index+1)
 		return
 	}
@@ -210,6 +215,7 @@ func (s *Service) handleDamage(stream platform.Stream, index uint64) {
 				return
 			}
 		}
+		s.countDamage()
 		damaged.reportLostPositions("producer", damaged.uploader.firstUnsentBatch, "the position of a producer was damaged")
 		s.env.Store.Delete(stream, index, index+1)
 		damaged.uploader.stop() // The next session reads the client positions again.

@@ -114,6 +114,7 @@ func (o *codeOperator) encodeOutputs(outputs []executor.Output) []*steplogpb.Out
 	for index, output := range outputs {
 		slot := &storage[index]
 		slot.output.Key, slot.output.Payload, slot.output.Routes = []byte(output.Key), output.Payload, slot.routes[:0]
+		slot.output.IsAddressed = output.Stage != "" && o.instance.Stage.GetNode() != "" && len(o.Router.ListReaders()) > 1
 		route := &slot.firstRoute
 		o.Router.VisitEdges(output.Stage, output.Key, func(edge steplog.Edge) {
 			if len(slot.output.Routes) > 0 {

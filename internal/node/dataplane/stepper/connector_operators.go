@@ -50,6 +50,9 @@ func (o *sourceOperator) Run(_ []*Step, _ executor.BatchLimit, done func(Outcome
 	batch := []*Step{{Logged: &steplogpb.Step{}}}
 	calls := o.newCalls(batch, executor.BatchLimit{})
 	calls[0].Store, calls[0].OnInput, o.hasInput = o.Keyed, o.signalInput, false
+	if o.GetDamageCount != nil {
+		calls[0].DamageCount = o.GetDamageCount()
+	}
 	o.callHandler(calls, done, func(returned callResults) {
 		outcome := o.encodeResults(batch, returned, encodeKeyedEffects)
 		outcome.Skipped, outcome.Failed, o.isConfirmed = nil, nil, returned.err == nil

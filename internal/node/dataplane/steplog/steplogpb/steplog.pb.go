@@ -1616,7 +1616,9 @@ type Output struct {
 	Payload []byte                 `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
 	Routes  []*Route               `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
 	// The payload is a Control.
-	IsControl     bool `protobuf:"varint,4,opt,name=is_control,json=isControl,proto3" json:"is_control,omitempty"`
+	IsControl bool `protobuf:"varint,4,opt,name=is_control,json=isControl,proto3" json:"is_control,omitempty"`
+	// Only in the log of a per-node task: the handler has named one of several readers.
+	IsAddressed   bool `protobuf:"varint,5,opt,name=is_addressed,json=isAddressed,proto3" json:"is_addressed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1675,6 +1677,13 @@ func (x *Output) GetRoutes() []*Route {
 func (x *Output) GetIsControl() bool {
 	if x != nil {
 		return x.IsControl
+	}
+	return false
+}
+
+func (x *Output) GetIsAddressed() bool {
+	if x != nil {
+		return x.IsAddressed
 	}
 	return false
 }
@@ -2801,13 +2810,14 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x05stage\x18\xdc\x01 \x01(\tR\x05stage\";\n" +
 	"\rRecordedValue\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\fR\x05error\"\x85\x01\n" +
+	"\x05error\x18\x02 \x01(\fR\x05error\"\xa8\x01\n" +
 	"\x06Output\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x120\n" +
 	"\x06routes\x18\x03 \x03(\v2\x18.furrow.steplog.v1.RouteR\x06routes\x12\x1d\n" +
 	"\n" +
-	"is_control\x18\x04 \x01(\bR\tisControl\"7\n" +
+	"is_control\x18\x04 \x01(\bR\tisControl\x12!\n" +
+	"\fis_addressed\x18\x05 \x01(\bR\visAddressed\"7\n" +
 	"\x05Route\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\rR\x04edge\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x8e\x01\n" +

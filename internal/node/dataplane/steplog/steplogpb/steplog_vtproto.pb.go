@@ -1468,6 +1468,16 @@ func (m *Output) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsAddressed {
+		i--
+		if m.IsAddressed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.IsControl {
 		i--
 		if m.IsControl {
@@ -2977,6 +2987,9 @@ func (m *Output) SizeVT() (n int) {
 		}
 	}
 	if m.IsControl {
+		n += 2
+	}
+	if m.IsAddressed {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -6892,6 +6905,26 @@ func (m *Output) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsControl = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAddressed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAddressed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
