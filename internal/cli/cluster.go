@@ -66,6 +66,7 @@ func printClusterStatus(command *cobra.Command, status *furrowv1.ClusterStatus) 
 	printNames(command, "down", status.GetDownNodes())
 	printNames(command, "absent", status.GetAbsentNodes())
 	printNames(command, "draining", status.GetDrainingNodes())
+	printRadioStatus(command, status.GetRadio())
 	command.Printf("Protocol:     %d\n", status.GetProtocolVersion())
 	command.Printf("Pipelines:    %d%s\n", status.GetPipelineCount(), formatHealthCounts(status.GetUnhealthyPipelines()))
 	command.Printf("Tasks:        %d (%d waiting, %d under-replicated)\n",

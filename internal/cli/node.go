@@ -58,8 +58,12 @@ func formatNode(node *furrowv1.Node) table.Row {
 		labels = append(labels, key+"="+value)
 	}
 	slices.Sort(labels)
+	zone := cmp.Or(node.GetZone(), "-")
+	if node.GetCell() != "" {
+		zone += " (in " + node.GetCell() + ")"
+	}
 	return table.Row{
-		node.GetName(), node.GetStatus(), cmp.Or(node.GetZone(), "-"), formatBool(node.GetIsVoter()), node.GetTaskCount(),
+		node.GetName(), node.GetStatus(), zone, formatBool(node.GetIsVoter()), node.GetTaskCount(),
 		node.GetStandbyCount(), disk, cmp.Or(node.GetAddress(), "-"), cmp.Or(node.GetApiAddress(), "-"), formatNames(labels),
 		cmp.Or(node.GetVersion(), "-"),
 	}

@@ -51,6 +51,7 @@ func (s *server) GetClusterStatus(
 	var nodes []*furrowv1.Node
 	err := s.loop.Call(ctx, func() {
 		status, pipelines, nodes = s.summarizeCluster(), s.node.Control.State().Pipelines(), s.node.Overview.DescribeNodes()
+		status.Radio = overview.DescribeRadio(s.node.Control.State())
 	})
 	if err != nil {
 		return nil, err

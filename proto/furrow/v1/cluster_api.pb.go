@@ -343,7 +343,8 @@ type ClusterStatus struct {
 	// The spools of the live nodes, except for empty ones.
 	Spools []*Spool `protobuf:"bytes,60,rep,name=spools,proto3" json:"spools,omitempty"`
 	// Those of draining_nodes that have an artifact in use which three other nodes have not confirmed.
-	DrainingArtifactHolders []string `protobuf:"bytes,61,rep,name=draining_artifact_holders,json=drainingArtifactHolders,proto3" json:"draining_artifact_holders,omitempty"`
+	DrainingArtifactHolders []string     `protobuf:"bytes,61,rep,name=draining_artifact_holders,json=drainingArtifactHolders,proto3" json:"draining_artifact_holders,omitempty"`
+	Radio                   *RadioStatus `protobuf:"bytes,110,opt,name=radio,proto3" json:"radio,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -542,6 +543,13 @@ func (x *ClusterStatus) GetSpools() []*Spool {
 func (x *ClusterStatus) GetDrainingArtifactHolders() []string {
 	if x != nil {
 		return x.DrainingArtifactHolders
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetRadio() *RadioStatus {
+	if x != nil {
+		return x.Radio
 	}
 	return nil
 }
@@ -774,8 +782,10 @@ type Node struct {
 	// "silent": it did not answer, and is not declared down yet, which needs a quorum.
 	// "absent": it was removed after two minutes down. The answering node remembers it for a day, or until it restarts.
 	// "unknown": in an Overview without a quorum, it has not been asked yet.
-	Status  string            `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
-	Zone    string            `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	Status string `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	Zone   string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The cell of a mesh in which the node has found itself, if that is not the one of its zone.
+	Cell    string            `protobuf:"bytes,110,opt,name=cell,proto3" json:"cell,omitempty"`
 	Labels  map[string]string `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	IsVoter bool              `protobuf:"varint,5,opt,name=is_voter,json=isVoter,proto3" json:"is_voter,omitempty"`
 	// The address for traffic between nodes, as given to --join.
@@ -843,6 +853,13 @@ func (x *Node) GetStatus() string {
 func (x *Node) GetZone() string {
 	if x != nil {
 		return x.Zone
+	}
+	return ""
+}
+
+func (x *Node) GetCell() string {
+	if x != nil {
+		return x.Cell
 	}
 	return ""
 }
@@ -1299,7 +1316,7 @@ var File_furrow_v1_cluster_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfurrow/v1/cluster_api.proto\x12\tfurrow.v1\x1a\x1afurrow/v1/health_api.proto\x1a\x1cfurrow/v1/pipeline_api.proto\x1a\x19furrow/v1/spool_api.proto\"_\n" +
+	"\x1bfurrow/v1/cluster_api.proto\x12\tfurrow.v1\x1a\x1afurrow/v1/health_api.proto\x1a\x1cfurrow/v1/pipeline_api.proto\x1a\x19furrow/v1/radio_api.proto\x1a\x19furrow/v1/spool_api.proto\"_\n" +
 	"\x0fDiscoverRequest\x12#\n" +
 	"\raddress_count\x18\x01 \x01(\rR\faddressCount\x12'\n" +
 	"\x0frevocation_hash\x18\x02 \x01(\x06R\x0erevocationHash\"\xa4\x02\n" +
@@ -1317,7 +1334,7 @@ const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\x11BootstrapResponse\"8\n" +
 	"\x17GetClusterStatusRequest\x12\x1d\n" +
 	"\n" +
-	"skip_tasks\x18\x01 \x01(\bR\tskipTasks\"\x89\b\n" +
+	"skip_tasks\x18\x01 \x01(\bR\tskipTasks\"\xb7\b\n" +
 	"\rClusterStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1b\n" +
 	"\tis_member\x18\x02 \x01(\bR\bisMember\x12\x1d\n" +
@@ -1347,7 +1364,8 @@ const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"down_nodes\x184 \x03(\tR\tdownNodes\x12!\n" +
 	"\fabsent_nodes\x185 \x03(\tR\vabsentNodes\x12(\n" +
 	"\x06spools\x18< \x03(\v2\x10.furrow.v1.SpoolR\x06spools\x12:\n" +
-	"\x19draining_artifact_holders\x18= \x03(\tR\x17drainingArtifactHolders\"5\n" +
+	"\x19draining_artifact_holders\x18= \x03(\tR\x17drainingArtifactHolders\x12,\n" +
+	"\x05radio\x18n \x01(\v2\x16.furrow.v1.RadioStatusR\x05radio\"5\n" +
 	"\x15RecoverClusterRequest\x12\x1c\n" +
 	"\n" +
 	"is_dry_run\x18\x01 \x01(\bR\bisDryRun\"\xfd\x01\n" +
@@ -1364,11 +1382,12 @@ const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\n" +
 	"skip_usage\x18\x01 \x01(\bR\tskipUsage\":\n" +
 	"\x11ListNodesResponse\x12%\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x0f.furrow.v1.NodeR\x05nodes\"\xee\x04\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x0f.furrow.v1.NodeR\x05nodes\"\x82\x05\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\tR\x06status\x12\x12\n" +
-	"\x04zone\x18\x03 \x01(\tR\x04zone\x123\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x12\n" +
+	"\x04cell\x18n \x01(\tR\x04cell\x123\n" +
 	"\x06labels\x18\x04 \x03(\v2\x1b.furrow.v1.Node.LabelsEntryR\x06labels\x12\x19\n" +
 	"\bis_voter\x18\x05 \x01(\bR\aisVoter\x12\x18\n" +
 	"\aaddress\x18\x06 \x01(\tR\aaddress\x12\x1f\n" +
@@ -1449,6 +1468,7 @@ var file_furrow_v1_cluster_api_proto_goTypes = []any{
 	(*TaskStatus)(nil),              // 20: furrow.v1.TaskStatus
 	(*PipelineHealth)(nil),          // 21: furrow.v1.PipelineHealth
 	(*Spool)(nil),                   // 22: furrow.v1.Spool
+	(*RadioStatus)(nil),             // 23: furrow.v1.RadioStatus
 }
 var file_furrow_v1_cluster_api_proto_depIdxs = []int32{
 	20, // 0: furrow.v1.ClusterStatus.waiting_tasks:type_name -> furrow.v1.TaskStatus
@@ -1456,13 +1476,14 @@ var file_furrow_v1_cluster_api_proto_depIdxs = []int32{
 	20, // 2: furrow.v1.ClusterStatus.draining_tasks:type_name -> furrow.v1.TaskStatus
 	21, // 3: furrow.v1.ClusterStatus.unhealthy_pipelines:type_name -> furrow.v1.PipelineHealth
 	22, // 4: furrow.v1.ClusterStatus.spools:type_name -> furrow.v1.Spool
-	10, // 5: furrow.v1.ListNodesResponse.nodes:type_name -> furrow.v1.Node
-	19, // 6: furrow.v1.Node.labels:type_name -> furrow.v1.Node.LabelsEntry
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	23, // 5: furrow.v1.ClusterStatus.radio:type_name -> furrow.v1.RadioStatus
+	10, // 6: furrow.v1.ListNodesResponse.nodes:type_name -> furrow.v1.Node
+	19, // 7: furrow.v1.Node.labels:type_name -> furrow.v1.Node.LabelsEntry
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_cluster_api_proto_init() }
@@ -1472,6 +1493,7 @@ func file_furrow_v1_cluster_api_proto_init() {
 	}
 	file_furrow_v1_health_api_proto_init()
 	file_furrow_v1_pipeline_api_proto_init()
+	file_furrow_v1_radio_api_proto_init()
 	file_furrow_v1_spool_api_proto_init()
 	file_furrow_v1_cluster_api_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}

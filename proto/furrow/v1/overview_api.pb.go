@@ -101,6 +101,7 @@ type Overview struct {
 	Events []*Event `protobuf:"bytes,11,rep,name=events,proto3" json:"events,omitempty"`
 	// The number of pipelines in each Health.state.
 	HealthCounts  map[string]uint32 `protobuf:"bytes,12,rep,name=health_counts,json=healthCounts,proto3" json:"health_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Radio         *RadioStatus      `protobuf:"bytes,110,opt,name=radio,proto3" json:"radio,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +216,13 @@ func (x *Overview) GetEvents() []*Event {
 func (x *Overview) GetHealthCounts() map[string]uint32 {
 	if x != nil {
 		return x.HealthCounts
+	}
+	return nil
+}
+
+func (x *Overview) GetRadio() *RadioStatus {
+	if x != nil {
+		return x.Radio
 	}
 	return nil
 }
@@ -786,10 +794,10 @@ var File_furrow_v1_overview_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_overview_api_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfurrow/v1/overview_api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/cluster_api.proto\x1a\x1afurrow/v1/health_api.proto\x1a\x1cfurrow/v1/per_node_api.proto\x1a\x1cfurrow/v1/pipeline_api.proto\x1a\x1afurrow/v1/secret_api.proto\"H\n" +
+	"\x1cfurrow/v1/overview_api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/cluster_api.proto\x1a\x1afurrow/v1/health_api.proto\x1a\x1cfurrow/v1/per_node_api.proto\x1a\x1cfurrow/v1/pipeline_api.proto\x1a\x19furrow/v1/radio_api.proto\x1a\x1afurrow/v1/secret_api.proto\"H\n" +
 	"\x12GetOverviewRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x16\n" +
-	"\x06filter\x18\x02 \x01(\tR\x06filter\"\xe6\x04\n" +
+	"\x06filter\x18\x02 \x01(\tR\x06filter\"\x94\x05\n" +
 	"\bOverview\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1f\n" +
 	"\vis_detached\x18\x02 \x01(\bR\n" +
@@ -805,7 +813,8 @@ const file_furrow_v1_overview_api_proto_rawDesc = "" +
 	"\x06detail\x18\n" +
 	" \x01(\v2\x19.furrow.v1.PipelineDetailR\x06detail\x12(\n" +
 	"\x06events\x18\v \x03(\v2\x10.furrow.v1.EventR\x06events\x12J\n" +
-	"\rhealth_counts\x18\f \x03(\v2%.furrow.v1.Overview.HealthCountsEntryR\fhealthCounts\x1a?\n" +
+	"\rhealth_counts\x18\f \x03(\v2%.furrow.v1.Overview.HealthCountsEntryR\fhealthCounts\x12,\n" +
+	"\x05radio\x18n \x01(\v2\x16.furrow.v1.RadioStatusR\x05radio\x1a?\n" +
 	"\x11HealthCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xa5\x03\n" +
@@ -898,10 +907,11 @@ var file_furrow_v1_overview_api_proto_goTypes = []any{
 	nil,                        // 8: furrow.v1.Overview.HealthCountsEntry
 	nil,                        // 9: furrow.v1.Activity.TaskCountsEntry
 	(*Node)(nil),               // 10: furrow.v1.Node
-	(*Health)(nil),             // 11: furrow.v1.Health
-	(*TaskStatus)(nil),         // 12: furrow.v1.TaskStatus
-	(*Secret)(nil),             // 13: furrow.v1.Secret
-	(*PerNodeStatus)(nil),      // 14: furrow.v1.PerNodeStatus
+	(*RadioStatus)(nil),        // 11: furrow.v1.RadioStatus
+	(*Health)(nil),             // 12: furrow.v1.Health
+	(*TaskStatus)(nil),         // 13: furrow.v1.TaskStatus
+	(*Secret)(nil),             // 14: furrow.v1.Secret
+	(*PerNodeStatus)(nil),      // 15: furrow.v1.PerNodeStatus
 }
 var file_furrow_v1_overview_api_proto_depIdxs = []int32{
 	10, // 0: furrow.v1.Overview.nodes:type_name -> furrow.v1.Node
@@ -910,22 +920,23 @@ var file_furrow_v1_overview_api_proto_depIdxs = []int32{
 	4,  // 3: furrow.v1.Overview.detail:type_name -> furrow.v1.PipelineDetail
 	6,  // 4: furrow.v1.Overview.events:type_name -> furrow.v1.Event
 	8,  // 5: furrow.v1.Overview.health_counts:type_name -> furrow.v1.Overview.HealthCountsEntry
-	9,  // 6: furrow.v1.Activity.task_counts:type_name -> furrow.v1.Activity.TaskCountsEntry
-	2,  // 7: furrow.v1.PipelineSummary.activity:type_name -> furrow.v1.Activity
-	11, // 8: furrow.v1.PipelineSummary.health:type_name -> furrow.v1.Health
-	5,  // 9: furrow.v1.PipelineDetail.stages:type_name -> furrow.v1.StageSummary
-	12, // 10: furrow.v1.PipelineDetail.tasks:type_name -> furrow.v1.TaskStatus
-	11, // 11: furrow.v1.PipelineDetail.health:type_name -> furrow.v1.Health
-	13, // 12: furrow.v1.PipelineDetail.secrets:type_name -> furrow.v1.Secret
-	2,  // 13: furrow.v1.StageSummary.activity:type_name -> furrow.v1.Activity
-	11, // 14: furrow.v1.StageSummary.health:type_name -> furrow.v1.Health
-	14, // 15: furrow.v1.StageSummary.per_node:type_name -> furrow.v1.PerNodeStatus
-	7,  // 16: furrow.v1.Event.quorum_loss:type_name -> furrow.v1.QuorumLoss
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	11, // 6: furrow.v1.Overview.radio:type_name -> furrow.v1.RadioStatus
+	9,  // 7: furrow.v1.Activity.task_counts:type_name -> furrow.v1.Activity.TaskCountsEntry
+	2,  // 8: furrow.v1.PipelineSummary.activity:type_name -> furrow.v1.Activity
+	12, // 9: furrow.v1.PipelineSummary.health:type_name -> furrow.v1.Health
+	5,  // 10: furrow.v1.PipelineDetail.stages:type_name -> furrow.v1.StageSummary
+	13, // 11: furrow.v1.PipelineDetail.tasks:type_name -> furrow.v1.TaskStatus
+	12, // 12: furrow.v1.PipelineDetail.health:type_name -> furrow.v1.Health
+	14, // 13: furrow.v1.PipelineDetail.secrets:type_name -> furrow.v1.Secret
+	2,  // 14: furrow.v1.StageSummary.activity:type_name -> furrow.v1.Activity
+	12, // 15: furrow.v1.StageSummary.health:type_name -> furrow.v1.Health
+	15, // 16: furrow.v1.StageSummary.per_node:type_name -> furrow.v1.PerNodeStatus
+	7,  // 17: furrow.v1.Event.quorum_loss:type_name -> furrow.v1.QuorumLoss
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_overview_api_proto_init() }
@@ -937,6 +948,7 @@ func file_furrow_v1_overview_api_proto_init() {
 	file_furrow_v1_health_api_proto_init()
 	file_furrow_v1_per_node_api_proto_init()
 	file_furrow_v1_pipeline_api_proto_init()
+	file_furrow_v1_radio_api_proto_init()
 	file_furrow_v1_secret_api_proto_init()
 	file_furrow_v1_overview_api_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}

@@ -19,6 +19,7 @@ func (o SetSurvey) addKeys(keys *ConflictKeys) { keys.addWrite(hashCell(o.Survey
 func (o SetSurvey) apply(state *State) verdict {
 	if len(o.Survey.Distances) == 0 {
 		state.surveys.remove(o.Survey.Cell)
+		state.cellReports.remove(o.Survey.Cell)
 	} else {
 		state.surveys.put(o.Survey.Cell, decodeSurvey(o.Survey.encode()))
 	}
@@ -64,7 +65,9 @@ func (o SetCell) apply(state *State) verdict {
 	node, result := state.matchLiveNode(o.Member)
 	if result == succeeded && node.GetCell() != o.Cell {
 		updated := *node
-		updated.MeasuredCell = o.Cell
+		if updated.MeasuredCell = o.Cell; o.Cell == node.Zone {
+			updated.MeasuredCell = ""
+		}
 		state.storeNode(updated)
 	}
 	return result
@@ -107,10 +110,22 @@ func (s *State) encodeGeography(snapshot *controlstatepb.Snapshot) {
 	for _, survey := range s.Surveys() {
 		snapshot.Surveys = append(snapshot.Surveys, survey.encode())
 	}
+	for _, report := range s.LinkReports() {
+		snapshot.LinkReports = append(snapshot.LinkReports, report.encode())
+	}
+	for _, report := range s.CellReports() {
+		snapshot.CellReports = append(snapshot.CellReports, report.encode())
+	}
 }
 
 func (s *State) decodeGeography(snapshot *controlstatepb.Snapshot) {
 	for _, encoded := range snapshot.GetSurveys() {
 		s.surveys.put(encoded.GetCell(), decodeSurvey(encoded))
+	}
+	for _, encoded := range snapshot.GetLinkReports() {
+		s.linkReports.put(encoded.GetNode(), decodeLinkReport(encoded))
+	}
+	for _, encoded := range snapshot.GetCellReports() {
+		s.cellReports.put(encoded.GetCell(), decodeCellReport(encoded))
 	}
 }

@@ -49,6 +49,7 @@ func (o Join) apply(state *State) verdict {
 		node.MeasuredCell = previous.MeasuredCell
 	}
 	state.drainedMembers.remove(node.Member.Name)
+	state.linkReports.remove(node.Member.Name)
 	state.storeNode(node)
 	return succeeded
 }
@@ -156,6 +157,7 @@ func (o Remove) apply(state *State) verdict {
 	}
 	state.nodes.remove(o.Member.Name)
 	state.nodesByCell = nil
+	state.linkReports.remove(o.Member.Name)
 	state.change.Nodes = append(state.change.Nodes, o.Member.Name)
 	return succeeded
 }

@@ -22,6 +22,7 @@ func listOperations() []Operation {
 		operations = append(operations,
 			Join{Node{Member: member, Zone: "z"}}, MarkDown{member, 1}, Drain{member}, CancelDrain{member}, Remove{member, 1}, Revoke{member.Name},
 			SetSpoolDisk{member, true}, SetSpoolDisk{member, false}, SetCell{member, "y"},
+			SetLinkReport{LinkReport{member.Name, 1, 2, true, true, true, true}}, SetCellReport{CellReport{member.Name, true, []string{"y"}}},
 			SetSurvey{Survey{Cell: member.Name}}, SetSurvey{Survey{member.Name, time.Millisecond, []Distance{{"y", time.Second}}}})
 	}
 	for id := ident.PipelineID(1); id <= 2; id++ {

@@ -45,7 +45,7 @@ type Node struct {
 	MemoryBytes int64
 	DiskLimit   int64
 	Handlers    []string
-	// MeasuredCell is "" unless the node has been outside the cell of its zone. See GetCell.
+	// MeasuredCell is "" unless the node is outside the cell of its zone. See GetCell.
 	MeasuredCell string
 	// Architecture is the node's runtime.GOARCH, or "" below protocol version 4.
 	Architecture string

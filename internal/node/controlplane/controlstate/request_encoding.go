@@ -46,6 +46,10 @@ func decodeOperation(encoded *controlstatepb.Operation) Operation {
 		return SetFadeTimeout{Timeout: time.Duration(kind.SetFadeTimeoutMs) * time.Millisecond}
 	case *controlstatepb.Operation_SetSurvey:
 		return SetSurvey{Survey: *decodeSurvey(kind.SetSurvey)}
+	case *controlstatepb.Operation_SetLinkReport:
+		return SetLinkReport{Report: decodeLinkReport(kind.SetLinkReport)}
+	case *controlstatepb.Operation_SetCellReport:
+		return SetCellReport{Report: decodeCellReport(kind.SetCellReport)}
 	case *controlstatepb.Operation_SetCell:
 		return SetCell{Member: ident.DecodeMember(kind.SetCell.GetMember()), Cell: kind.SetCell.GetCell()}
 	case *controlstatepb.Operation_SetHome:

@@ -26,6 +26,8 @@ type State struct {
 	revokedNames    table[string, struct{}]
 	drainedMembers  table[string, ident.Member] // Removed while draining.
 	spoolDisks      table[string, ident.Member] // See SetSpoolDisk.
+	linkReports     table[string, LinkReport]
+	cellReports     table[string, CellReport]
 	surveys         table[string, *Survey]
 	secrets         table[string, *Secret]
 	revokedTokens   table[string, struct{}]

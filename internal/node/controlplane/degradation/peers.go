@@ -147,12 +147,21 @@ func (s *peerSample) handleEchoReply(from string, echo *degradationpb.Echo) {
 
 // measureLag returns the lag that the echoes to a majority of the peers reach.
 func (s *peerSample) measureLag() time.Duration {
+	return s.computeMajorityLag(func(p *peer) time.Duration { return p.measureEchoLag(s.env.Clock.Now()) })
+}
+
+// measureAnsweredLag is measureLag without the pending echoes, whose peers may have failed.
+func (s *peerSample) measureAnsweredLag() time.Duration {
+	return s.computeMajorityLag(func(p *peer) time.Duration { return max(0, p.lastRoundTripTime-p.minRoundTripTime) })
+}
+
+func (s *peerSample) computeMajorityLag(getLag func(*peer) time.Duration) time.Duration {
 	if len(s.peers) == 0 {
 		return 0
 	}
 	lags := make([]time.Duration, len(s.peers))
 	for index, p := range s.peers {
-		lags[index] = p.measureEchoLag(s.env.Clock.Now())
+		lags[index] = getLag(p)
 	}
 	slices.Sort(lags)
 	return lags[(len(lags)-1)/2]

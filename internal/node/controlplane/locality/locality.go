@@ -52,7 +52,8 @@ func (s *Service) RecordPublish(task ident.TaskID, clientCell string, byteCount 
 
 // IsCellBusy reports whether this node's cell has had a standing queue in the last seconds.
 func (s *Service) IsCellBusy() bool {
-	return min(s.locator.queueDelays[0], s.locator.queueDelays[1]) >= busyQueueDelay
+	own, found := s.findOwnRecord()
+	return found && s.locator.queues.samples[own.GetCell()].getStandingDelay(2) >= fullQueueDelay
 }
 
 func (s *Service) handleMessage(from ident.Member, envelope *localitypb.Envelope) {

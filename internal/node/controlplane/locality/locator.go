@@ -17,26 +17,25 @@ const (
 	maxLateCount = 6
 	minScanDelay = 4 * time.Second
 	maxScanDelay = 2 * time.Minute
-	// busyQueueDelay, in both directions together, exceeds the queues that bursts cause in a cell with spare airtime.
-	busyQueueDelay = 20 * time.Millisecond
 )
 
 // locator keeps this node's cell in the control state, and runs the scans of its surveyor.
 type locator struct {
 	context
 	surveyor surveyor
+	queues   queueMeter
 	alarm    *platform.Alarm
 	// scan is nil unless one is running.
 	scan                    *scan
 	checkCount, lateCount   int
 	isPingPending           bool
 	scanDelay, nextScanTime time.Duration
-	// queueDelays holds how late the last two answers of the references were.
-	queueDelays [2]time.Duration
+	// reviewTime is when a surveyor next reviews the queues.
+	reviewTime time.Duration
 }
 
 func newLocator(shared context) *locator {
-	l := &locator{context: shared, surveyor: surveyor{context: shared}}
+	l := &locator{context: shared, surveyor: surveyor{context: shared}, queues: queueMeter{context: shared, samples: map[string]queueSamples{}}}
 	l.alarm = platform.NewAlarm(l.env.Clock, l.runCheck)
 	l.alarm.Reset(checkInterval)
 	return l
@@ -55,6 +54,10 @@ func (l *locator) runCheck() {
 	}
 	if !l.state.HasGeography() {
 		return
+	}
+	if now := l.env.Clock.Now(); now >= l.reviewTime && l.surveyor.isResponsible(own) {
+		l.reviewTime = now + l.scaleInterval(checkInterval)
+		l.queues.reviewHops(cell)
 	}
 	references := l.listReferences(cell)
 	if len(references) > 0 && l.lateCount < maxLateCount {
@@ -89,6 +92,7 @@ func (l *locator) startScan(cell string, cells []string, isSurvey bool) {
 			l.env.Logger.Info("node changed its cell", "cell", nearest, "previous", cell)
 			l.propose(controlstate.SetCell{Member: l.env.Self, Cell: nearest})
 			l.scanDelay, l.surveyor.scans = 0, nil
+			clear(l.queues.samples)
 		} else if isSurvey {
 			l.surveyor.recordScan(cell, measured)
 		}
@@ -119,19 +123,22 @@ func isWithinCell(survey *controlstate.Survey, roundTrip time.Duration) bool {
 }
 
 func (l *locator) handleRoundTrip(name string, roundTrip time.Duration) {
-	own, found := l.findOwnRecord()
-	l.isPingPending = false
 	if l.scan != nil {
 		l.scan.handleRoundTrip(name, roundTrip)
-	} else if found {
-		survey, isSurveyed := l.state.Survey(own.GetCell())
-		if isSurveyed {
-			l.queueDelays = [2]time.Duration{roundTrip - survey.LocalRoundTrip, l.queueDelays[0]}
-		}
-		if isSurveyed && isWithinCell(survey, roundTrip) {
-			l.lateCount = 0
-		} else if l.lateCount++; l.env.Clock.Now() >= l.nextScanTime {
-			l.alarm.FireWithin(l.scaleInterval(recheckInterval))
-		}
+		return
+	}
+	own, isMember := l.findOwnRecord()
+	sender, found := l.state.Node(name)
+	if !isMember || !found {
+		return
+	}
+	if l.queues.recordRoundTrip(own.GetCell(), sender.GetCell(), roundTrip); sender.GetCell() != own.GetCell() {
+		return
+	}
+	l.isPingPending = false
+	if survey, isSurveyed := l.state.Survey(own.GetCell()); isSurveyed && isWithinCell(survey, roundTrip) {
+		l.lateCount = 0
+	} else if l.lateCount++; l.env.Clock.Now() >= l.nextScanTime {
+		l.alarm.FireWithin(l.scaleInterval(recheckInterval))
 	}
 }

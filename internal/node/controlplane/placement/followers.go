@@ -25,7 +25,8 @@ const OverloadFactor = 2
 
 // The costs of a follower that has no other role in the task. Each outweighs all earlier ones and any load.
 const (
-	costFollowerWithoutSession = 1 << (iota + 24)
+	costFollowerBusyLink = 1 << (iota + 24)
+	costFollowerWithoutSession
 	costFollowerSameZone
 	costFollowerSuspected
 	costFollowerDraining
@@ -54,7 +55,7 @@ func (p *Policy) RankFollowers(task ident.TaskID, current []ident.Member, isExcl
 		choice.addConsumer(task)
 	}
 	for _, member := range current {
-		if p.state.IsLive(member) && len(choice.chosen) < followerCount && !isOverloaded(p.state, member.Name) {
+		if p.state.IsLive(member) && len(choice.chosen) < followerCount && !isOverloaded(p.state, member.Name) && !lacksHeadroom(p.state, task, member.Name) {
 			choice.addPreferred(member.Name)
 		}
 	}
@@ -194,6 +195,7 @@ func (c *followerChoice) findSubstitute(task ident.TaskID, isReplacement bool) *
 		cost := costIf(node.Status == controlstate.NodeDraining, costFollowerDraining) +
 			costIf(node.Status == controlstate.NodeDegraded, costFollowerDegraded) +
 			costIf(c.isSuspectedNewcomer(node), costFollowerSuspected) +
+			costIf(lacksHeadroom(state, task, name), costFollowerBusyLink) +
 			costIf(c.hasZoneConflict(node), costFollowerSameZone) +
 			costIf(isNewcomer && isReplacement && !env.Network.HasSession(name), costFollowerWithoutSession)
 		if cost == 0 {
@@ -209,6 +211,17 @@ func (c *followerChoice) findSubstitute(task ident.TaskID, isReplacement bool) *
 		best.offer(node, cost+rateDistance(state, origin, node), key.Score(name))
 	}
 	return best.node
+}
+
+// lacksHeadroom reports whether the named node should hold no copy of task without another role in it: because its link is busy, and
+// either slower than others, or needed for the roles that only its kind of node can have.
+func lacksHeadroom(state *controlstate.State, task ident.TaskID, name string) bool {
+	if !state.LinkReport(name).IsBusy {
+		return false
+	}
+	node, _ := state.Node(name)
+	stage := FindStage(state, task)
+	return state.LinkReport(name).IsSlower || isEligible(node, stage) && NewPlanner(state, nil).lacksHeadroom(stage)
 }
 
 // isOverloaded keeps a node that sheds its tasks from remaining a follower of them all.
@@ -231,5 +244,6 @@ func isOverloaded(state *controlstate.State, name string) bool {
 }
 
 func sumRoleLoads(state *controlstate.State, name string) int {
-	return SumLoads(state.TasksOwnedBy(name)) + SumLoads(state.TasksWithStandby(name)) + SumLoads(state.TasksWithSecondStandby(name))
+	load := SumLoads(state.TasksOwnedBy(name)) + SumLoads(state.TasksWithStandby(name)) + SumLoads(state.TasksWithSecondStandby(name))
+	return weighLoad(state, name, load)
 }

@@ -88,7 +88,9 @@ func (p *Planner) chooseDegradedOwner(task *controlstate.Task) *controlstate.Nod
 
 // ChooseLessLoadedOwner is ChooseEquallySpreadOwner among the stable nodes whose owned load is at most maxLoad.
 func (p *Planner) ChooseLessLoadedOwner(task *controlstate.Task, maxLoad int) *controlstate.Node {
-	return p.ChooseEquallySpreadOwner(task, func(name string) bool { return p.getCondition(name) == Stable && p.GetOwnedLoad(name) <= maxLoad })
+	return p.ChooseEquallySpreadOwner(task, func(name string) bool {
+		return p.getCondition(name) == Stable && p.HasHeadroom(name) && p.GetOwnedLoad(name)+p.GetLoadSurcharge(name, task) <= maxLoad
+	})
 }
 
 // ChooseEquallySpreadOwner returns another allowed node on which task would be spread at least as well as now, and be
@@ -104,11 +106,20 @@ func (p *Planner) ChooseEquallySpreadOwner(task *controlstate.Task, isAllowed fu
 	return p.runSearch(choice)
 }
 
-// GetOwnedLoad returns the total load of the tasks of the named node, planned ones included.
-func (p *Planner) GetOwnedLoad(name string) int { return p.getLoad(name).owned }
+// GetOwnedLoad returns the total load of the tasks of the named node, planned ones included. It is higher on a slower link.
+func (p *Planner) GetOwnedLoad(name string) int {
+	return weighLoad(p.state, name, p.getLoad(name).owned)
+}
 
-// GetStandbyLoad returns the total load of the tasks whose standby is the named node, planned ones included.
-func (p *Planner) GetStandbyLoad(name string) int { return p.getLoad(name).standby }
+// GetStandbyLoad is GetOwnedLoad for the tasks whose standby is the named node.
+func (p *Planner) GetStandbyLoad(name string) int {
+	return weighLoad(p.state, name, p.getLoad(name).standby)
+}
+
+// GetSecondStandbyLoad is GetStandbyLoad for second standbys.
+func (p *Planner) GetSecondStandbyLoad(name string) int {
+	return weighLoad(p.state, name, p.getLoad(name).secondStandby)
+}
 
 // ComputeMeanLoad returns the mean of GetOwnedLoad over a sample of the nodes that are eligible for task.
 func (p *Planner) ComputeMeanLoad(task *controlstate.Task) float64 {
@@ -157,8 +168,9 @@ func (p *Planner) newOwnerSearch(task *controlstate.Task, isAllowed func(*contro
 			return rating{}, false
 		}
 		load := p.getLoad(node.Member.Name)
+		roleLoad := load.owned + (load.standby+load.secondStandby)/standbyLoadDivisor
 		conflict := rateConflict(node) + costIf(!p.hasMemoryBesideStandbys(node, task, stage), costOwnerNoMemory)
-		return rating{conflict, rateDistance(p.state, home, node), load.owned + (load.standby+load.secondStandby)/standbyLoadDivisor}, true
+		return rating{conflict, rateDistance(p.state, home, node), p.rateLoad(node.Member.Name, roleLoad, task)}, true
 	}}
 }
 

@@ -9,6 +9,8 @@ import (
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
+const maxEligibleSampleSize = 96
+
 // Condition is what the planning node knows about another node beyond the control state.
 type Condition uint8
 
@@ -247,11 +249,10 @@ func (p *Planner) listProducers(task ident.TaskID) []ident.TaskID {
 
 // sampleEligibleNodes returns the same nodes while the membership stays, and all of them in a small fleet.
 func (p *Planner) sampleEligibleNodes(stage *furrowv1.StageSpec) []*controlstate.Node {
-	const maxCount = 96
 	nodes, found := p.eligibleNodes[stage]
 	if !found {
 		for node := range shuffleEligibleNodes(p.state.Nodes(), stage, 0) {
-			if nodes = append(nodes, node); len(nodes) == maxCount {
+			if nodes = append(nodes, node); len(nodes) == maxEligibleSampleSize {
 				break
 			}
 		}

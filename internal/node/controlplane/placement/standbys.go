@@ -34,10 +34,14 @@ func (p *Planner) ChooseStandby(task *controlstate.Task) string {
 
 func allowAll(string) bool { return true }
 
-// ChooseOtherStandby is ChooseStandby among the allowed nodes that are no farther away than the present standby.
-func (p *Planner) ChooseOtherStandby(task *controlstate.Task, isAllowed func(name string) bool) string {
-	choice := p.newStandbySearch(task, task.SecondStandby, false, isAllowed)
-	if standby, found := p.state.Node(task.Standby); found {
+// ChooseOtherStandby returns an allowed node that can replace the first or the second standby of task and is no farther away, or "".
+func (p *Planner) ChooseOtherStandby(task *controlstate.Task, isSecond bool, isAllowed func(name string) bool) string {
+	name, partner := task.Standby, task.SecondStandby
+	if isSecond {
+		name, partner = partner, name
+	}
+	choice := p.newStandbySearch(task, partner, isSecond, isAllowed)
+	if standby, found := p.state.Node(name); found {
 		current, _ := choice.rateNode(standby)
 		choice.restrict(func(result rating) bool { return result.distance <= current.distance })
 	}
@@ -59,7 +63,8 @@ func (p *Planner) newStandbySearch(task *controlstate.Task, partner string, isSe
 		load := p.getLoad(name)
 		result.conflict += costIf(!p.hasStandbyCapacity(node, task, stage), costStandbyNoCapacity) +
 			costIf(name == consumer, costStandbyIsConsumer) + costIf(ownerCounts[name] > 0, costStandbyOwnsPipelineTask)
-		result.load = load.owned + load.standby + load.secondStandby + sameOwnerLoadFactor*sameOwnerLoads[name] + load.newStandbyCount*costStandbyPerCopy
+		result.load = p.rateLoad(name, load.owned+load.standby+load.secondStandby, task) +
+			sameOwnerLoadFactor*sameOwnerLoads[name] + load.newStandbyCount*costStandbyPerCopy
 		return result, node != owner && name != partner && isAllowed(name)
 	}
 	if recorded, _ := p.state.Task(task.ID); recorded.Owner.IsZero() {

@@ -46,9 +46,10 @@ func (p *Planner) dropDistantHolders(task *controlstate.Task, holders []string, 
 }
 
 // NeedsSecondStandby is false if the second follower of task should be its consumer's owner, which saves a copy of each
-// output. That is not worth a copy of large state whenever the consumer moves.
+// output. That is not worth a copy of large state whenever the consumer moves. While the nodes that can run a last stage lack
+// headroom, its third copy goes to any other node.
 func (p *Planner) NeedsSecondStandby(task *controlstate.Task) bool {
-	return task.GetRecovery().HasLargeState || len(p.state.DownstreamTasks(task.ID)) == 0
+	return task.GetRecovery().HasLargeState || len(p.state.DownstreamTasks(task.ID)) == 0 && !p.lacksHeadroom(FindStage(p.state, task.ID))
 }
 
 // chooseFirstStandby returns the first of holders with the highest grade, unless another node has a higher one.

@@ -127,14 +127,18 @@ func (r *rebalancer) startBalancing(planner *placement.Planner, nodes []*control
 // startShedding replaces overloaded standbys, and moves tasks from overloaded owners.
 func (r *rebalancer) startShedding(planner *placement.Planner, nodes []*controlstate.Node) {
 	shedding := newSheddingPlan(planner, r.shedRoles)
-	for _, source := range selectMostLoaded(nodes, r.state.TasksOwnedBy, planner.GetOwnedLoad) {
+	for _, source := range r.selectMostLoaded(nodes, r.state.TasksOwnedBy, planner.GetOwnedLoad) {
 		name := source.Member.Name
 		hasPenalty := func(task *controlstate.Task) bool { return r.sheddingRetryTimes[task.ID] != 0 }
-		shedding.shedIfOverloaded(nodeRole{node: name}, slices.DeleteFunc(r.selectMovable(r.state.TasksOwnedBy(name)), hasPenalty))
+		shedding.shedIfOverloaded(nodeRole{name, roleOwner}, slices.DeleteFunc(r.selectMovable(r.state.TasksOwnedBy(name)), hasPenalty))
 	}
-	for _, source := range selectMostLoaded(nodes, r.state.TasksWithStandby, planner.GetStandbyLoad) {
+	for _, source := range r.selectMostLoaded(nodes, r.state.TasksWithStandby, planner.GetStandbyLoad) {
 		name := source.Member.Name
-		shedding.shedIfOverloaded(nodeRole{node: name, isStandby: true}, r.selectMovable(r.state.TasksWithStandby(name)))
+		shedding.shedIfOverloaded(nodeRole{name, roleStandby}, r.selectMovable(r.state.TasksWithStandby(name)))
+	}
+	for _, source := range r.listFullNodes(nodes) {
+		name := source.Member.Name
+		shedding.shedIfOverloaded(nodeRole{name, roleSecondStandby}, r.selectMovable(r.state.TasksWithSecondStandby(name)))
 	}
 	r.shedRoles, r.sheddingCount = shedding.shedRoles, len(shedding.standbyChanges)+len(shedding.moves)
 	finishChange := func(error) { r.sheddingCount-- }
@@ -172,10 +176,24 @@ func (r *rebalancer) reviewShedTasks() {
 	}
 }
 
-// selectMostLoaded preselects by the recorded tasks, because the planned load of a node costs much more to compute.
-func selectMostLoaded(nodes []*controlstate.Node, listTasks func(name string) []*controlstate.Task, getLoad func(name string) int) []*controlstate.Node {
+func (r *rebalancer) listFullNodes(nodes []*controlstate.Node) []*controlstate.Node {
+	full := slices.DeleteFunc(slices.Clone(nodes), func(node *controlstate.Node) bool { return !r.state.LinkReport(node.Member.Name).IsFull() })
+	return full[:min(len(full), maxSourceCount/2)]
+}
+
+// selectMostLoaded adds the nodes with full links. It preselects the others by their recorded tasks,
+// because the planned load of a node costs much more to compute.
+func (r *rebalancer) selectMostLoaded(
+	nodes []*controlstate.Node, listTasks func(name string) []*controlstate.Task, getLoad func(name string) int,
+) []*controlstate.Node {
 	preselected := selectHighest(nodes, 2*maxSourceCount, func(name string) int { return placement.SumLoads(listTasks(name)) })
-	return selectHighest(preselected, maxSourceCount/2, getLoad)
+	selected := selectHighest(preselected, maxSourceCount/2, getLoad)
+	for _, node := range r.listFullNodes(nodes) {
+		if !slices.Contains(selected, node) {
+			selected = append(selected, node)
+		}
+	}
+	return selected
 }
 
 // selectHighest returns the count nodes with the highest loads, in descending order. It calls getLoad once for each node.
@@ -194,7 +212,7 @@ func selectHighest(nodes []*controlstate.Node, count int, getLoad func(name stri
 
 // chooseSources returns the most loaded nodes, and then others in turn: the most loaded may have nothing to give away.
 func (r *rebalancer) chooseSources(planner *placement.Planner, nodes []*controlstate.Node) []*controlstate.Node {
-	sources := selectMostLoaded(nodes, r.state.TasksOwnedBy, planner.GetOwnedLoad)
+	sources := r.selectMostLoaded(nodes, r.state.TasksOwnedBy, planner.GetOwnedLoad)
 	for range min(len(nodes), maxSourceCount/2) {
 		r.nextSourceIndex = (r.nextSourceIndex + 1) % len(nodes)
 		if next := nodes[r.nextSourceIndex]; !slices.Contains(sources, next) {

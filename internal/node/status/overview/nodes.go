@@ -54,6 +54,7 @@ func DescribeMembers(state *controlstate.State) []*furrowv1.Node {
 			Status:       node.Status.String(),
 			Version:      node.Release,
 			Zone:         spec.SanitizeText(node.Zone),
+			Cell:         spec.SanitizeText(node.MeasuredCell),
 			Labels:       spec.SanitizeTextMap(node.Labels),
 			IsVoter:      slices.Contains(state.Voters(), node.Member),
 			Address:      node.Address,

@@ -111,6 +111,7 @@ func (s *Service) finishOverview(overview *furrowv1.Overview, request *furrowv1.
 	overview.Node, overview.IsDetached, overview.VoterCount = s.env.Self.Name, !s.control.IsConnected(), uint32(len(s.state.Voters()))
 	overview.MaxSampleAgeMs = uint64(s.sampler.getMaxAge().Milliseconds())
 	overview.Nodes, overview.Events = s.describeSampledNodes(), s.timeline.describeEvents(s.sampler)
+	overview.Radio = DescribeRadio(s.state)
 	matches := slices.DeleteFunc(overview.GetPipelines(), func(summary *furrowv1.PipelineSummary) bool {
 		_, found := s.state.PipelineByName(summary.GetName())
 		return !found

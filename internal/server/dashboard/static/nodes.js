@@ -10,12 +10,13 @@ const STATUS_CLASSES = { down: "error", absent: "error", silent: "error", unknow
 
 const { compare: compareNames } = new Intl.Collator("en", { numeric: true });
 
-export function renderNodes({ nodes = [] }) {
+export function renderNodes({ nodes = [], radio = {} }) {
   const isCompact = nodes.length > MAX_CARD_COUNT;
   const sortedNodes = nodes.toSorted((a, b) => (a.status === "up") - (b.status === "up") || compareNames(a.name, b.name));
   const zones = Map.groupBy(sortedNodes, (node) => node.zone ?? "no zone");
   return [
     createElement("h2", {}, "Nodes", isCompact && renderLegend()),
+    ...listFullHops(radio).map((text) => createElement("p", { class: "warning full-hop" }, text)),
     createElement("div", { class: "zones" }, [...zones.keys()].sort(compareNames).map((zone) => {
       const members = zones.get(zone);
       return createElement("section", {},
@@ -23,6 +24,13 @@ export function renderNodes({ nodes = [] }) {
         createElement("div", { class: isCompact ? "cells" : "cards" }, members.map(isCompact ? renderCell : renderCard)));
     })),
   ];
+}
+
+function listFullHops({ fullCells = [], fullBackhaulLinks = [], fullNodeLinks = [] }) {
+  const formatBackhaul = ({ firstCell = "", secondCell = "" }) => `${firstCell} \u2013 ${secondCell}`;
+  const formatNodeLink = ({ node, direction, bytesPerSecond }) => `${node} (${direction}, ${formatBytes(bytesPerSecond)}/s)`;
+  return [["Full cells", fullCells], ["Full backhaul links", fullBackhaulLinks.map(formatBackhaul)], ["Full links", fullNodeLinks.map(formatNodeLink)]]
+    .filter(([, names]) => names.length > 0).map(([title, names]) => `${title}: ${names.join(", ")}`);
 }
 
 function renderLegend() {
@@ -49,6 +57,7 @@ function describeNode(node) {
     `${node.name}: ${node.status}${node.isVoter ? ", voter" : ""}`,
     `owner of ${formatQuantity(node.taskCount, "task")}, standby of ${formatCount(node.standbyCount)}`,
     `disk: ${formatDiskUse(node)}`,
+    ...(node.cell ? [`now in the cell of ${node.cell}`] : []),
     ...Object.entries(node.labels ?? {}).map((pair) => pair.join("=")),
   ].join("\n");
 }

@@ -177,6 +177,8 @@ type Operation struct {
 	//	*Operation_SetSurvey
 	//	*Operation_SetCell
 	//	*Operation_SetHome
+	//	*Operation_SetLinkReport
+	//	*Operation_SetCellReport
 	Kind isOperation_Kind `protobuf_oneof:"kind"`
 	// Further arguments of release_task.
 	ResultCount     uint64 `protobuf:"varint,63,opt,name=result_count,json=resultCount,proto3" json:"result_count,omitempty"`
@@ -528,6 +530,24 @@ func (x *Operation) GetSetHome() *SetHome {
 	return nil
 }
 
+func (x *Operation) GetSetLinkReport() *LinkReport {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_SetLinkReport); ok {
+			return x.SetLinkReport
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetSetCellReport() *CellReport {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_SetCellReport); ok {
+			return x.SetCellReport
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetResultCount() uint64 {
 	if x != nil {
 		return x.ResultCount
@@ -682,6 +702,14 @@ type Operation_SetHome struct {
 	SetHome *SetHome `protobuf:"bytes,112,opt,name=set_home,json=setHome,proto3,oneof"`
 }
 
+type Operation_SetLinkReport struct {
+	SetLinkReport *LinkReport `protobuf:"bytes,113,opt,name=set_link_report,json=setLinkReport,proto3,oneof"`
+}
+
+type Operation_SetCellReport struct {
+	SetCellReport *CellReport `protobuf:"bytes,114,opt,name=set_cell_report,json=setCellReport,proto3,oneof"`
+}
+
 func (*Operation_Join) isOperation_Kind() {}
 
 func (*Operation_MarkDown) isOperation_Kind() {}
@@ -749,6 +777,10 @@ func (*Operation_SetSurvey) isOperation_Kind() {}
 func (*Operation_SetCell) isOperation_Kind() {}
 
 func (*Operation_SetHome) isOperation_Kind() {}
+
+func (*Operation_SetLinkReport) isOperation_Kind() {}
+
+func (*Operation_SetCellReport) isOperation_Kind() {}
 
 // Secret is the record of a secret. It needs protocol version 4.
 type Secret struct {
@@ -2313,6 +2345,8 @@ type Snapshot struct {
 	FadeTimeoutMs uint32 `protobuf:"varint,100,opt,name=fade_timeout_ms,json=fadeTimeoutMs,proto3" json:"fade_timeout_ms,omitempty"`
 	// Sorted by cell. Empty below protocol version 4.
 	Surveys       []*CellSurvey `protobuf:"bytes,110,rep,name=surveys,proto3" json:"surveys,omitempty"`
+	LinkReports   []*LinkReport `protobuf:"bytes,111,rep,name=link_reports,json=linkReports,proto3" json:"link_reports,omitempty"`
+	CellReports   []*CellReport `protobuf:"bytes,112,rep,name=cell_reports,json=cellReports,proto3" json:"cell_reports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2490,6 +2524,20 @@ func (x *Snapshot) GetFadeTimeoutMs() uint32 {
 func (x *Snapshot) GetSurveys() []*CellSurvey {
 	if x != nil {
 		return x.Surveys
+	}
+	return nil
+}
+
+func (x *Snapshot) GetLinkReports() []*LinkReport {
+	if x != nil {
+		return x.LinkReports
+	}
+	return nil
+}
+
+func (x *Snapshot) GetCellReports() []*CellReport {
+	if x != nil {
+		return x.CellReports
 	}
 	return nil
 }
@@ -2767,7 +2815,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2!.furrow.controlstate.v1.OperationR\n" +
 	"operations\x12#\n" +
-	"\rrequest_epoch\x18\x04 \x01(\x04R\frequestEpoch\"\xd3\x11\n" +
+	"\rrequest_epoch\x18\x04 \x01(\x04R\frequestEpoch\"\xef\x12\n" +
 	"\tOperation\x122\n" +
 	"\x04join\x18\x01 \x01(\v2\x1c.furrow.controlstate.v1.NodeH\x00R\x04join\x12@\n" +
 	"\tmark_down\x18\x02 \x01(\v2!.furrow.controlstate.v1.AdmissionH\x00R\bmarkDown\x12/\n" +
@@ -2808,7 +2856,9 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\n" +
 	"set_survey\x18n \x01(\v2\".furrow.controlstate.v1.CellSurveyH\x00R\tsetSurvey\x12<\n" +
 	"\bset_cell\x18o \x01(\v2\x1f.furrow.controlstate.v1.SetCellH\x00R\asetCell\x12<\n" +
-	"\bset_home\x18p \x01(\v2\x1f.furrow.controlstate.v1.SetHomeH\x00R\asetHome\x12!\n" +
+	"\bset_home\x18p \x01(\v2\x1f.furrow.controlstate.v1.SetHomeH\x00R\asetHome\x12L\n" +
+	"\x0fset_link_report\x18q \x01(\v2\".furrow.controlstate.v1.LinkReportH\x00R\rsetLinkReport\x12L\n" +
+	"\x0fset_cell_report\x18r \x01(\v2\".furrow.controlstate.v1.CellReportH\x00R\rsetCellReport\x12!\n" +
 	"\fresult_count\x18? \x01(\x04R\vresultCount\x12*\n" +
 	"\x11dead_letter_count\x18@ \x01(\x04R\x0fdeadLetterCountB\x06\n" +
 	"\x04kind\"\x96\x01\n" +
@@ -2981,7 +3031,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\x10ExecutedRequests\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1a\n" +
 	"\bverdicts\x18\x02 \x03(\fR\bverdicts\x12!\n" +
-	"\fconfig_epoch\x18\x03 \x01(\x04R\vconfigEpoch\"\xc2\b\n" +
+	"\fconfig_epoch\x18\x03 \x01(\x04R\vconfigEpoch\"\xd0\t\n" +
 	"\bSnapshot\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -3006,7 +3056,9 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"spoolDisks\x129\n" +
 	"\asecrets\x18\xf0\x01 \x03(\v2\x1e.furrow.controlstate.v1.SecretR\asecrets\x12&\n" +
 	"\x0ffade_timeout_ms\x18d \x01(\rR\rfadeTimeoutMs\x12<\n" +
-	"\asurveys\x18n \x03(\v2\".furrow.controlstate.v1.CellSurveyR\asurveysBNZLfurrow.example/furrow/internal/node/controlplane/controlstate/controlstatepbb\x06proto3"
+	"\asurveys\x18n \x03(\v2\".furrow.controlstate.v1.CellSurveyR\asurveys\x12E\n" +
+	"\flink_reports\x18o \x03(\v2\".furrow.controlstate.v1.LinkReportR\vlinkReports\x12E\n" +
+	"\fcell_reports\x18p \x03(\v2\".furrow.controlstate.v1.CellReportR\vcellReportsBNZLfurrow.example/furrow/internal/node/controlplane/controlstate/controlstatepbb\x06proto3"
 
 var (
 	file_furrow_controlstate_v1_controlstate_proto_rawDescOnce sync.Once
@@ -3054,11 +3106,13 @@ var file_furrow_controlstate_v1_controlstate_proto_goTypes = []any{
 	(*CellSurvey)(nil),          // 29: furrow.controlstate.v1.CellSurvey
 	(*SetCell)(nil),             // 30: furrow.controlstate.v1.SetCell
 	(*SetHome)(nil),             // 31: furrow.controlstate.v1.SetHome
-	(*InheritedConsumer)(nil),   // 32: furrow.controlstate.v1.InheritedConsumer
-	(*v1.PipelineSpec)(nil),     // 33: furrow.v1.PipelineSpec
-	(*Layout)(nil),              // 34: furrow.controlstate.v1.Layout
-	(*Consumers)(nil),           // 35: furrow.controlstate.v1.Consumers
-	(*v1.StageSpec)(nil),        // 36: furrow.v1.StageSpec
+	(*LinkReport)(nil),          // 32: furrow.controlstate.v1.LinkReport
+	(*CellReport)(nil),          // 33: furrow.controlstate.v1.CellReport
+	(*InheritedConsumer)(nil),   // 34: furrow.controlstate.v1.InheritedConsumer
+	(*v1.PipelineSpec)(nil),     // 35: furrow.v1.PipelineSpec
+	(*Layout)(nil),              // 36: furrow.controlstate.v1.Layout
+	(*Consumers)(nil),           // 37: furrow.controlstate.v1.Consumers
+	(*v1.StageSpec)(nil),        // 38: furrow.v1.StageSpec
 }
 var file_furrow_controlstate_v1_controlstate_proto_depIdxs = []int32{
 	1,  // 0: furrow.controlstate.v1.Batch.requests:type_name -> furrow.controlstate.v1.Request
@@ -3088,46 +3142,50 @@ var file_furrow_controlstate_v1_controlstate_proto_depIdxs = []int32{
 	29, // 24: furrow.controlstate.v1.Operation.set_survey:type_name -> furrow.controlstate.v1.CellSurvey
 	30, // 25: furrow.controlstate.v1.Operation.set_cell:type_name -> furrow.controlstate.v1.SetCell
 	31, // 26: furrow.controlstate.v1.Operation.set_home:type_name -> furrow.controlstate.v1.SetHome
-	28, // 27: furrow.controlstate.v1.SetSpoolDisk.member:type_name -> furrow.ident.v1.Member
-	32, // 28: furrow.controlstate.v1.ReportConsumers.consumers:type_name -> furrow.controlstate.v1.InheritedConsumer
-	32, // 29: furrow.controlstate.v1.SetOrphanedConsumer.consumer:type_name -> furrow.controlstate.v1.InheritedConsumer
-	28, // 30: furrow.controlstate.v1.Admission.member:type_name -> furrow.ident.v1.Member
-	28, // 31: furrow.controlstate.v1.Assignment.owner:type_name -> furrow.ident.v1.Member
-	28, // 32: furrow.controlstate.v1.Recovery.complete_replicas:type_name -> furrow.ident.v1.Member
-	28, // 33: furrow.controlstate.v1.Recovery.former_replicas:type_name -> furrow.ident.v1.Member
-	10, // 34: furrow.controlstate.v1.SetRecovery.recovery:type_name -> furrow.controlstate.v1.Recovery
-	28, // 35: furrow.controlstate.v1.SetDegraded.member:type_name -> furrow.ident.v1.Member
-	24, // 36: furrow.controlstate.v1.SetWitnesses.tasks:type_name -> furrow.controlstate.v1.SetWitnesses.Change
-	28, // 37: furrow.controlstate.v1.SetWitnesses.members:type_name -> furrow.ident.v1.Member
-	15, // 38: furrow.controlstate.v1.SetWitnessesByDelta.change:type_name -> furrow.controlstate.v1.SetWitnesses
-	28, // 39: furrow.controlstate.v1.Node.member:type_name -> furrow.ident.v1.Member
-	25, // 40: furrow.controlstate.v1.Node.labels:type_name -> furrow.controlstate.v1.Node.LabelsEntry
-	33, // 41: furrow.controlstate.v1.Pipeline.spec:type_name -> furrow.v1.PipelineSpec
-	20, // 42: furrow.controlstate.v1.Pipeline.retired_code:type_name -> furrow.controlstate.v1.StageCode
-	34, // 43: furrow.controlstate.v1.Pipeline.layout:type_name -> furrow.controlstate.v1.Layout
-	35, // 44: furrow.controlstate.v1.Pipeline.consumers:type_name -> furrow.controlstate.v1.Consumers
-	7,  // 45: furrow.controlstate.v1.Pipeline.imports:type_name -> furrow.controlstate.v1.StateImport
-	19, // 46: furrow.controlstate.v1.Pipeline.consumer_deletions:type_name -> furrow.controlstate.v1.ConsumerDeletion
-	36, // 47: furrow.controlstate.v1.StageCode.stage:type_name -> furrow.v1.StageSpec
-	28, // 48: furrow.controlstate.v1.TaskList.members:type_name -> furrow.ident.v1.Member
-	26, // 49: furrow.controlstate.v1.TaskList.witness_sets:type_name -> furrow.controlstate.v1.TaskList.WitnessSet
-	27, // 50: furrow.controlstate.v1.TaskList.tasks:type_name -> furrow.controlstate.v1.TaskList.Task
-	28, // 51: furrow.controlstate.v1.Snapshot.voters:type_name -> furrow.ident.v1.Member
-	17, // 52: furrow.controlstate.v1.Snapshot.nodes:type_name -> furrow.controlstate.v1.Node
-	18, // 53: furrow.controlstate.v1.Snapshot.pipelines:type_name -> furrow.controlstate.v1.Pipeline
-	21, // 54: furrow.controlstate.v1.Snapshot.tasks:type_name -> furrow.controlstate.v1.TaskList
-	22, // 55: furrow.controlstate.v1.Snapshot.proposals:type_name -> furrow.controlstate.v1.ExecutedRequests
-	22, // 56: furrow.controlstate.v1.Snapshot.submissions:type_name -> furrow.controlstate.v1.ExecutedRequests
-	28, // 57: furrow.controlstate.v1.Snapshot.drained_members:type_name -> furrow.ident.v1.Member
-	28, // 58: furrow.controlstate.v1.Snapshot.spool_disks:type_name -> furrow.ident.v1.Member
-	3,  // 59: furrow.controlstate.v1.Snapshot.secrets:type_name -> furrow.controlstate.v1.Secret
-	29, // 60: furrow.controlstate.v1.Snapshot.surveys:type_name -> furrow.controlstate.v1.CellSurvey
-	10, // 61: furrow.controlstate.v1.TaskList.Task.recovery:type_name -> furrow.controlstate.v1.Recovery
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	32, // 27: furrow.controlstate.v1.Operation.set_link_report:type_name -> furrow.controlstate.v1.LinkReport
+	33, // 28: furrow.controlstate.v1.Operation.set_cell_report:type_name -> furrow.controlstate.v1.CellReport
+	28, // 29: furrow.controlstate.v1.SetSpoolDisk.member:type_name -> furrow.ident.v1.Member
+	34, // 30: furrow.controlstate.v1.ReportConsumers.consumers:type_name -> furrow.controlstate.v1.InheritedConsumer
+	34, // 31: furrow.controlstate.v1.SetOrphanedConsumer.consumer:type_name -> furrow.controlstate.v1.InheritedConsumer
+	28, // 32: furrow.controlstate.v1.Admission.member:type_name -> furrow.ident.v1.Member
+	28, // 33: furrow.controlstate.v1.Assignment.owner:type_name -> furrow.ident.v1.Member
+	28, // 34: furrow.controlstate.v1.Recovery.complete_replicas:type_name -> furrow.ident.v1.Member
+	28, // 35: furrow.controlstate.v1.Recovery.former_replicas:type_name -> furrow.ident.v1.Member
+	10, // 36: furrow.controlstate.v1.SetRecovery.recovery:type_name -> furrow.controlstate.v1.Recovery
+	28, // 37: furrow.controlstate.v1.SetDegraded.member:type_name -> furrow.ident.v1.Member
+	24, // 38: furrow.controlstate.v1.SetWitnesses.tasks:type_name -> furrow.controlstate.v1.SetWitnesses.Change
+	28, // 39: furrow.controlstate.v1.SetWitnesses.members:type_name -> furrow.ident.v1.Member
+	15, // 40: furrow.controlstate.v1.SetWitnessesByDelta.change:type_name -> furrow.controlstate.v1.SetWitnesses
+	28, // 41: furrow.controlstate.v1.Node.member:type_name -> furrow.ident.v1.Member
+	25, // 42: furrow.controlstate.v1.Node.labels:type_name -> furrow.controlstate.v1.Node.LabelsEntry
+	35, // 43: furrow.controlstate.v1.Pipeline.spec:type_name -> furrow.v1.PipelineSpec
+	20, // 44: furrow.controlstate.v1.Pipeline.retired_code:type_name -> furrow.controlstate.v1.StageCode
+	36, // 45: furrow.controlstate.v1.Pipeline.layout:type_name -> furrow.controlstate.v1.Layout
+	37, // 46: furrow.controlstate.v1.Pipeline.consumers:type_name -> furrow.controlstate.v1.Consumers
+	7,  // 47: furrow.controlstate.v1.Pipeline.imports:type_name -> furrow.controlstate.v1.StateImport
+	19, // 48: furrow.controlstate.v1.Pipeline.consumer_deletions:type_name -> furrow.controlstate.v1.ConsumerDeletion
+	38, // 49: furrow.controlstate.v1.StageCode.stage:type_name -> furrow.v1.StageSpec
+	28, // 50: furrow.controlstate.v1.TaskList.members:type_name -> furrow.ident.v1.Member
+	26, // 51: furrow.controlstate.v1.TaskList.witness_sets:type_name -> furrow.controlstate.v1.TaskList.WitnessSet
+	27, // 52: furrow.controlstate.v1.TaskList.tasks:type_name -> furrow.controlstate.v1.TaskList.Task
+	28, // 53: furrow.controlstate.v1.Snapshot.voters:type_name -> furrow.ident.v1.Member
+	17, // 54: furrow.controlstate.v1.Snapshot.nodes:type_name -> furrow.controlstate.v1.Node
+	18, // 55: furrow.controlstate.v1.Snapshot.pipelines:type_name -> furrow.controlstate.v1.Pipeline
+	21, // 56: furrow.controlstate.v1.Snapshot.tasks:type_name -> furrow.controlstate.v1.TaskList
+	22, // 57: furrow.controlstate.v1.Snapshot.proposals:type_name -> furrow.controlstate.v1.ExecutedRequests
+	22, // 58: furrow.controlstate.v1.Snapshot.submissions:type_name -> furrow.controlstate.v1.ExecutedRequests
+	28, // 59: furrow.controlstate.v1.Snapshot.drained_members:type_name -> furrow.ident.v1.Member
+	28, // 60: furrow.controlstate.v1.Snapshot.spool_disks:type_name -> furrow.ident.v1.Member
+	3,  // 61: furrow.controlstate.v1.Snapshot.secrets:type_name -> furrow.controlstate.v1.Secret
+	29, // 62: furrow.controlstate.v1.Snapshot.surveys:type_name -> furrow.controlstate.v1.CellSurvey
+	32, // 63: furrow.controlstate.v1.Snapshot.link_reports:type_name -> furrow.controlstate.v1.LinkReport
+	33, // 64: furrow.controlstate.v1.Snapshot.cell_reports:type_name -> furrow.controlstate.v1.CellReport
+	10, // 65: furrow.controlstate.v1.TaskList.Task.recovery:type_name -> furrow.controlstate.v1.Recovery
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_furrow_controlstate_v1_controlstate_proto_init() }
@@ -3172,6 +3230,8 @@ func file_furrow_controlstate_v1_controlstate_proto_init() {
 		(*Operation_SetSurvey)(nil),
 		(*Operation_SetCell)(nil),
 		(*Operation_SetHome)(nil),
+		(*Operation_SetLinkReport)(nil),
+		(*Operation_SetCellReport)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -189,6 +189,160 @@ func (x *SetHome) GetCell() string {
 	return ""
 }
 
+// LinkReport is the encoding of controlstate.LinkReport.
+type LinkReport struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Node                 string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	CapacityKibPerSecond uint32                 `protobuf:"varint,2,opt,name=capacity_kib_per_second,json=capacityKibPerSecond,proto3" json:"capacity_kib_per_second,omitempty"`
+	LagFreeKibPerSecond  uint32                 `protobuf:"varint,3,opt,name=lag_free_kib_per_second,json=lagFreeKibPerSecond,proto3" json:"lag_free_kib_per_second,omitempty"`
+	IsBusy               bool                   `protobuf:"varint,4,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
+	IsUplinkFull         bool                   `protobuf:"varint,5,opt,name=is_uplink_full,json=isUplinkFull,proto3" json:"is_uplink_full,omitempty"`
+	IsDownlinkFull       bool                   `protobuf:"varint,6,opt,name=is_downlink_full,json=isDownlinkFull,proto3" json:"is_downlink_full,omitempty"`
+	IsSlower             bool                   `protobuf:"varint,7,opt,name=is_slower,json=isSlower,proto3" json:"is_slower,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *LinkReport) Reset() {
+	*x = LinkReport{}
+	mi := &file_furrow_controlstate_v1_geography_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkReport) ProtoMessage() {}
+
+func (x *LinkReport) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_controlstate_v1_geography_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
+func (*LinkReport) Descriptor() ([]byte, []int) {
+	return file_furrow_controlstate_v1_geography_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LinkReport) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *LinkReport) GetCapacityKibPerSecond() uint32 {
+	if x != nil {
+		return x.CapacityKibPerSecond
+	}
+	return 0
+}
+
+func (x *LinkReport) GetLagFreeKibPerSecond() uint32 {
+	if x != nil {
+		return x.LagFreeKibPerSecond
+	}
+	return 0
+}
+
+func (x *LinkReport) GetIsBusy() bool {
+	if x != nil {
+		return x.IsBusy
+	}
+	return false
+}
+
+func (x *LinkReport) GetIsUplinkFull() bool {
+	if x != nil {
+		return x.IsUplinkFull
+	}
+	return false
+}
+
+func (x *LinkReport) GetIsDownlinkFull() bool {
+	if x != nil {
+		return x.IsDownlinkFull
+	}
+	return false
+}
+
+func (x *LinkReport) GetIsSlower() bool {
+	if x != nil {
+		return x.IsSlower
+	}
+	return false
+}
+
+// CellReport is the encoding of controlstate.CellReport.
+type CellReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cell          string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	IsFull        bool                   `protobuf:"varint,2,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
+	FullLinks     []string               `protobuf:"bytes,3,rep,name=full_links,json=fullLinks,proto3" json:"full_links,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellReport) Reset() {
+	*x = CellReport{}
+	mi := &file_furrow_controlstate_v1_geography_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellReport) ProtoMessage() {}
+
+func (x *CellReport) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_controlstate_v1_geography_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellReport.ProtoReflect.Descriptor instead.
+func (*CellReport) Descriptor() ([]byte, []int) {
+	return file_furrow_controlstate_v1_geography_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CellReport) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+func (x *CellReport) GetIsFull() bool {
+	if x != nil {
+		return x.IsFull
+	}
+	return false
+}
+
+func (x *CellReport) GetFullLinks() []string {
+	if x != nil {
+		return x.FullLinks
+	}
+	return nil
+}
+
 type CellSurvey_Distance struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cell          string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -199,7 +353,7 @@ type CellSurvey_Distance struct {
 
 func (x *CellSurvey_Distance) Reset() {
 	*x = CellSurvey_Distance{}
-	mi := &file_furrow_controlstate_v1_geography_proto_msgTypes[3]
+	mi := &file_furrow_controlstate_v1_geography_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -211,7 +365,7 @@ func (x *CellSurvey_Distance) String() string {
 func (*CellSurvey_Distance) ProtoMessage() {}
 
 func (x *CellSurvey_Distance) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_geography_proto_msgTypes[3]
+	mi := &file_furrow_controlstate_v1_geography_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +413,22 @@ const file_furrow_controlstate_v1_geography_proto_rawDesc = "" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\"9\n" +
 	"\aSetHome\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\x04R\bpipeline\x12\x12\n" +
-	"\x04cell\x18\x02 \x01(\tR\x04cellBNZLfurrow.example/furrow/internal/node/controlplane/controlstate/controlstatepbb\x06proto3"
+	"\x04cell\x18\x02 \x01(\tR\x04cell\"\x93\x02\n" +
+	"\n" +
+	"LinkReport\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x125\n" +
+	"\x17capacity_kib_per_second\x18\x02 \x01(\rR\x14capacityKibPerSecond\x124\n" +
+	"\x17lag_free_kib_per_second\x18\x03 \x01(\rR\x13lagFreeKibPerSecond\x12\x17\n" +
+	"\ais_busy\x18\x04 \x01(\bR\x06isBusy\x12$\n" +
+	"\x0eis_uplink_full\x18\x05 \x01(\bR\fisUplinkFull\x12(\n" +
+	"\x10is_downlink_full\x18\x06 \x01(\bR\x0eisDownlinkFull\x12\x1b\n" +
+	"\tis_slower\x18\a \x01(\bR\bisSlower\"X\n" +
+	"\n" +
+	"CellReport\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x17\n" +
+	"\ais_full\x18\x02 \x01(\bR\x06isFull\x12\x1d\n" +
+	"\n" +
+	"full_links\x18\x03 \x03(\tR\tfullLinksBNZLfurrow.example/furrow/internal/node/controlplane/controlstate/controlstatepbb\x06proto3"
 
 var (
 	file_furrow_controlstate_v1_geography_proto_rawDescOnce sync.Once
@@ -273,17 +442,19 @@ func file_furrow_controlstate_v1_geography_proto_rawDescGZIP() []byte {
 	return file_furrow_controlstate_v1_geography_proto_rawDescData
 }
 
-var file_furrow_controlstate_v1_geography_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_furrow_controlstate_v1_geography_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_furrow_controlstate_v1_geography_proto_goTypes = []any{
 	(*CellSurvey)(nil),          // 0: furrow.controlstate.v1.CellSurvey
 	(*SetCell)(nil),             // 1: furrow.controlstate.v1.SetCell
 	(*SetHome)(nil),             // 2: furrow.controlstate.v1.SetHome
-	(*CellSurvey_Distance)(nil), // 3: furrow.controlstate.v1.CellSurvey.Distance
-	(*identpb.Member)(nil),      // 4: furrow.ident.v1.Member
+	(*LinkReport)(nil),          // 3: furrow.controlstate.v1.LinkReport
+	(*CellReport)(nil),          // 4: furrow.controlstate.v1.CellReport
+	(*CellSurvey_Distance)(nil), // 5: furrow.controlstate.v1.CellSurvey.Distance
+	(*identpb.Member)(nil),      // 6: furrow.ident.v1.Member
 }
 var file_furrow_controlstate_v1_geography_proto_depIdxs = []int32{
-	3, // 0: furrow.controlstate.v1.CellSurvey.distances:type_name -> furrow.controlstate.v1.CellSurvey.Distance
-	4, // 1: furrow.controlstate.v1.SetCell.member:type_name -> furrow.ident.v1.Member
+	5, // 0: furrow.controlstate.v1.CellSurvey.distances:type_name -> furrow.controlstate.v1.CellSurvey.Distance
+	6, // 1: furrow.controlstate.v1.SetCell.member:type_name -> furrow.ident.v1.Member
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
@@ -302,7 +473,7 @@ func file_furrow_controlstate_v1_geography_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_controlstate_v1_geography_proto_rawDesc), len(file_furrow_controlstate_v1_geography_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

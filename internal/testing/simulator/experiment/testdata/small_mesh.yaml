@@ -11,4 +11,4 @@ network:
     backhaul: {rtt: 12ms, jitter: 2ms, loss: 0.002, bandwidth: 50Mbit}
     convergence: 500ms
 pipelines:
-  - {name: survey, count: 8, input_rate: 16, stages: [{name: ingest}, {name: store, inputs: [ingest]}]}
+  - {name: survey, count: 8, input_rate: 16, message_size: 4KiB, stages: [{name: ingest}, {name: store, inputs: [ingest]}]}

@@ -1,0 +1,75 @@
+package locality
+
+import (
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+)
+
+const (
+	// fullQueueDelay, in both directions together, exceeds the queues that bursts cause on a hop with spare airtime.
+	fullQueueDelay = 20 * time.Millisecond
+	// A hop becomes full with fullSampleCount late answers in succession, and stays so until none of the last queueSampleCount is late.
+	fullSampleCount  = 3
+	queueSampleCount = 5
+)
+
+// queueSamples holds by how much the last answers from one cell exceeded its surveyed round trip, newest first.
+type queueSamples [queueSampleCount]time.Duration
+
+func (q queueSamples) addSample(delay time.Duration) queueSamples {
+	copy(q[1:], q[:])
+	q[0] = delay
+	return q
+}
+
+// getStandingDelay returns the delay that each of the last count answers has had.
+func (q queueSamples) getStandingDelay(count int) time.Duration { return slices.Min(q[:count]) }
+
+// isFull takes the delay that other hops of the path explain, and the previous result.
+func (q queueSamples) isFull(explainedDelay time.Duration, wasFull bool) bool {
+	if wasFull {
+		return slices.Max(q[:])-explainedDelay >= fullQueueDelay
+	}
+	return q.getStandingDelay(fullSampleCount)-explainedDelay >= fullQueueDelay
+}
+
+// queueMeter measures the queues of this node's cell. On a surveyor it also measures the backhaul links, and keeps the CellReport.
+type queueMeter struct {
+	context
+	samples map[string]queueSamples
+	// turn selects the reference of each adjacent cell.
+	turn int
+}
+
+func (m *queueMeter) recordRoundTrip(ownCell, cell string, roundTrip time.Duration) {
+	if surveyed, found := m.state.FindRoundTrip(ownCell, cell); found {
+		m.samples[cell] = m.samples[cell].addSample(roundTrip - surveyed)
+	}
+}
+
+// reviewHops reports what the last answers show, and pings each adjacent cell again.
+func (m *queueMeter) reviewHops(ownCell string) {
+	recorded, own := m.state.CellReport(ownCell), m.samples[ownCell]
+	report := controlstate.CellReport{Cell: ownCell, IsFull: own.isFull(0, recorded.IsFull)}
+	m.turn++
+	for _, cell := range m.state.ListCells() {
+		if m.state.CountHops(ownCell, cell) != 1 {
+			continue
+		}
+		// A full cell at either end would delay the answers too.
+		isMasked := report.IsFull || m.state.CellReport(cell).IsFull
+		if !isMasked && m.samples[cell].isFull(slices.Max(own[:]), slices.Contains(recorded.FullLinks, cell)) {
+			report.FullLinks = append(report.FullLinks, cell)
+		}
+		if references := m.listReferences(cell); len(references) > 0 {
+			m.sendPing(references[m.turn%len(references)])
+		} else {
+			delete(m.samples, cell)
+		}
+	}
+	if !report.Equal(recorded) {
+		m.propose(controlstate.SetCellReport{Report: report})
+	}
+}

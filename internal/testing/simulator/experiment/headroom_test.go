@@ -1,0 +1,91 @@
+package experiment_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/node/controlplane/placement"
+	"furrow.example/furrow/internal/node/status/overview"
+	"furrow.example/furrow/internal/testing/simulator/experiment"
+	"furrow.example/furrow/internal/testing/testbed/scenario"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+const evenFleet = `
+name: even_fleet
+seed: 1
+warmup: 12s
+duration: 10m
+zones: 3
+nodes: [{class: mast, count: 6, disk_limit: 512MiB}]
+network: {rtt: 40ms, jitter: 10ms, loss: 0.01, node_bandwidth: 10Mbit}
+pipelines:
+  - {name: survey, count: 24, input_rate: 80, message_size: 8KiB, stages: [{name: store}]}
+`
+
+func describeRadio(e *experiment.Experiment) *furrowv1.RadioStatus {
+	return overview.DescribeRadio(e.DrawActiveNode().Control.State())
+}
+
+func TestNodeWithAFullLinkKeepsFewerRoles(t *testing.T) {
+	t.Parallel()
+	definition, err := scenario.Parse([]byte(evenFleet))
+	require.NoError(t, err)
+	definition.Seed += *seedOffset
+	e, err := experiment.Start(definition)
+	require.NoError(t, err)
+	require.Empty(t, describeRadio(e).GetFullNodeLinks())
+	weak := e.SelectNodes(scenario.Selector{Random: 1})[0]
+	state := e.Node(weak).Control.State()
+	sumRoles := func() int {
+		return placement.SumLoads(slices.Concat(state.TasksOwnedBy(weak), state.TasksWithEitherStandby(weak)))
+	}
+	initialLoad := sumRoles()
+
+	e.InjectFault(scenario.Fault{Action: scenario.Degrade, Network: scenario.Network{NodeBandwidth: new(scenario.Bandwidth(4_000_000))}, For: time.Hour}, weak)
+	require.True(t, e.World.RunUntil(10*time.Second, func() bool { return state.LinkReport(weak).IsFull() }))
+	require.InEpsilon(t, 450, state.LinkReport(weak).CapacityKiBPerSecond, 0.3)
+	e.World.RunFor(25 * time.Second)
+	require.Empty(t, describeRadio(e).GetFullNodeLinks())
+	require.Less(t, sumRoles(), initialLoad*3/4)
+	require.NotEmpty(t, state.TasksOwnedBy(weak))
+}
+
+func TestFullHopsOfAMeshAreReportedAndDegradeNoNode(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		limitMesh func(*scenario.Mesh)
+		countFull func(*furrowv1.RadioStatus) int
+	}{
+		"cell": {
+			func(mesh *scenario.Mesh) { mesh.Cell.Bandwidth = 5_000_000 },
+			func(radio *furrowv1.RadioStatus) int { return len(radio.GetFullCells()) },
+		},
+		"backhaul": {
+			func(mesh *scenario.Mesh) { mesh.Backhaul.Bandwidth = 3_000_000 },
+			func(radio *furrowv1.RadioStatus) int { return len(radio.GetFullBackhaulLinks()) },
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			definition := loadScenario(t, smallMeshPath)
+			definition.Duration = 12 * time.Second
+			definition.Seed += *seedOffset
+			definition.Pipelines[0].Count, definition.Pipelines[0].InputRate = 1, 2
+			test.limitMesh(definition.Network.Mesh)
+			e, err := experiment.Start(definition)
+			require.NoError(t, err)
+			require.Zero(t, test.countFull(describeRadio(e)))
+			e.SetLoadFactor(40)
+			e.World.RunFor(10 * time.Second)
+			require.Contains(t, []int{1, 2}, test.countFull(describeRadio(e)))
+			require.Empty(t, describeRadio(e).GetFullNodeLinks())
+			require.Empty(t, e.Finish().DegradedNodes)
+			e.World.RunFor(10 * time.Second)
+			require.Zero(t, test.countFull(describeRadio(e)))
+		})
+	}
+}
