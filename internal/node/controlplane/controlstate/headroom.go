@@ -19,7 +19,7 @@ type LinkReport struct {
 	LagFreeKiBPerSecond uint32
 	// IsSlower means that the link was full while most others were not, and one of those carried clearly more.
 	IsSlower bool
-	// IsBusy means that a link of known capacity has been more than half full for a while.
+	// IsBusy means that the link has had a lasting overload, and has been about half full or more since.
 	IsBusy                       bool
 	IsUplinkFull, IsDownlinkFull bool
 }

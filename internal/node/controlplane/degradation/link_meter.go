@@ -16,10 +16,12 @@ const (
 	meshFullWindowCount = 10
 	// The link counts as full until fullLinkMemory has passed without such a window.
 	fullLinkMemory = 5 * time.Second
-	// It becomes busy when its mean rate over busyTimeConstant is busyShare of its capacity, which a repair alone does not cause. It
-	// stays so for busyLinkMemory after the last time above idleShare, and its capacity is forgotten after capacityMemory.
+	// It becomes busy when its mean rate over busyTimeConstant is busyShare of its capacity, and it is slower than others or has been full
+	// for minFullDuration, which a failover does not cause. It stays so for busyLinkMemory after the last time above idleShare,
+	// and its capacity is forgotten after capacityMemory.
 	busyTimeConstant     = 10 * time.Second
 	busyShare, idleShare = 0.6, 0.4
+	minFullDuration      = 8 * time.Second
 	busyLinkMemory       = time.Minute
 	capacityMemory       = time.Hour
 	// A rate is worth a report if it is reportedRateFactor times the recorded one.
@@ -48,9 +50,9 @@ type linkMeter struct {
 	sampleCount, laggingCount int
 	fullWindowCount           int
 	// These are rates of the busier direction, in KiB per second. lagFreeRate is that of the last window, or 0 if it had lag.
-	meanRate, lagFreeRate         float64
-	report                        controlstate.LinkReport
-	startTime, fullTime, busyTime time.Duration
+	meanRate, lagFreeRate                        float64
+	report                                       controlstate.LinkReport
+	startTime, fullStartTime, fullTime, busyTime time.Duration
 	// slowerTime is when IsSlower was set. overloadEndTime is when it can be set again.
 	slowerTime, overloadEndTime    time.Duration
 	reportInterval, nextReportTime time.Duration
@@ -103,13 +105,14 @@ func (l *linkMeter) reviewSlowdown(fullCount int) {
 	now, report := l.env.Clock.Now(), &l.report
 	if 3*fullCount > l.state.CountNodes() || fullCount >= maxFullLinkCount {
 		l.overloadEndTime = now + overloadMemory
-		report.IsSlower = report.IsSlower && now-l.slowerTime > overloadMemory
+		report.IsSlower = report.IsSlower && now-l.slowerTime > fullLinkMemory
 	}
 	switch slowdown := l.state.CompareCapacity(report.CapacityKiBPerSecond); {
 	case slowdown < 1:
 		report.IsSlower = false
-	case !report.IsSlower && slowdown >= minSlowdown && report.IsBusy && l.fullWindowCount >= 2 && now >= l.overloadEndTime:
-		report.IsSlower, l.slowerTime = true, now
+	case !report.IsSlower && slowdown >= minSlowdown && l.fullWindowCount >= 2 && now >= l.overloadEndTime &&
+		l.meanRate >= busyShare*float64(report.CapacityKiBPerSecond):
+		report.IsSlower, report.IsBusy, l.slowerTime = true, true, now
 	}
 }
 
@@ -140,6 +143,7 @@ func (l *linkMeter) finishWindow(own *controlstate.Node, taken sample) {
 func (l *linkMeter) recordFullWindow(rate float64, isUplink bool) {
 	report, capacity := &l.report, float64(l.report.CapacityKiBPerSecond)
 	if !report.IsFull() {
+		l.fullStartTime = l.env.Clock.Now()
 		l.env.Logger.Info("link is full", "kib_per_second", int(rate), "is_uplink", isUplink)
 	}
 	if rate > capacity || !report.IsFull() && rate < weakenedRateShare*capacity {
@@ -158,7 +162,8 @@ func (l *linkMeter) reviewUse() {
 	if share >= idleShare {
 		l.busyTime = now
 	}
-	report.IsBusy = report.CapacityKiBPerSecond > 0 && (share >= busyShare || report.IsBusy && now-l.busyTime < busyLinkMemory)
+	isLastingOverload := report.IsFull() && l.fullTime-l.fullStartTime >= l.first.scale.ScaleInterval(minFullDuration) && share >= busyShare
+	report.IsBusy = report.CapacityKiBPerSecond > 0 && (isLastingOverload || report.IsBusy && now-l.busyTime < busyLinkMemory)
 	if now-max(l.busyTime, l.fullTime) > capacityMemory {
 		*report = controlstate.LinkReport{Node: report.Node}
 	}

@@ -10,8 +10,8 @@ import (
 const (
 	// fullQueueDelay, in both directions together, exceeds the queues that bursts cause on a hop with spare airtime.
 	fullQueueDelay = 20 * time.Millisecond
-	// A hop becomes full with fullSampleCount late answers in succession, and stays so until none of the last queueSampleCount is late.
-	fullSampleCount  = 3
+	// A hop becomes full when most of the last queueSampleCount answers are late, and stays so until none is. The transport drains a queue
+	// from time to time.
 	queueSampleCount = 5
 )
 
@@ -32,7 +32,8 @@ func (q queueSamples) isFull(explainedDelay time.Duration, wasFull bool) bool {
 	if wasFull {
 		return slices.Max(q[:])-explainedDelay >= fullQueueDelay
 	}
-	return q.getStandingDelay(fullSampleCount)-explainedDelay >= fullQueueDelay
+	slices.Sort(q[:])
+	return q[queueSampleCount/2]-explainedDelay >= fullQueueDelay
 }
 
 // queueMeter measures the queues of this node's cell. On a surveyor it also measures the backhaul links, and keeps the CellReport.

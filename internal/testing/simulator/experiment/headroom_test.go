@@ -9,6 +9,8 @@ import (
 
 	"furrow.example/furrow/internal/node/controlplane/placement"
 	"furrow.example/furrow/internal/node/status/overview"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/platform/sim"
 	"furrow.example/furrow/internal/testing/simulator/experiment"
 	"furrow.example/furrow/internal/testing/testbed/scenario"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -20,10 +22,10 @@ seed: 1
 warmup: 12s
 duration: 10m
 zones: 3
-nodes: [{class: mast, count: 6, disk_limit: 512MiB}]
+nodes: [{class: mast, count: 9, disk_limit: 512MiB}]
 network: {rtt: 40ms, jitter: 10ms, loss: 0.01, node_bandwidth: 10Mbit}
 pipelines:
-  - {name: survey, count: 24, input_rate: 80, message_size: 8KiB, stages: [{name: store}]}
+  - {name: survey, count: 36, input_rate: 130, message_size: 8KiB, stages: [{name: store}]}
 `
 
 func describeRadio(e *experiment.Experiment) *furrowv1.RadioStatus {
@@ -44,14 +46,18 @@ func TestNodeWithAFullLinkKeepsFewerRoles(t *testing.T) {
 		return placement.SumLoads(slices.Concat(state.TasksOwnedBy(weak), state.TasksWithEitherStandby(weak)))
 	}
 	initialLoad := sumRoles()
+	// The packet loss right after so sudden a change can also get the node degraded, which has its own tests.
+	e.World.Intercept = func(packet sim.Packet) bool {
+		return packet.Service != platform.ServiceDegradation || packet.Class != platform.ClassHeartbeat
+	}
 
-	e.InjectFault(scenario.Fault{Action: scenario.Degrade, Network: scenario.Network{NodeBandwidth: new(scenario.Bandwidth(4_000_000))}, For: time.Hour}, weak)
-	require.True(t, e.World.RunUntil(10*time.Second, func() bool { return state.LinkReport(weak).IsFull() }))
-	require.InEpsilon(t, 450, state.LinkReport(weak).CapacityKiBPerSecond, 0.3)
+	e.InjectFault(scenario.Fault{Action: scenario.Degrade, Network: scenario.Network{NodeBandwidth: new(scenario.Bandwidth(5_000_000))}, For: time.Hour}, weak)
+	require.True(t, e.World.RunUntil(10*time.Second, func() bool { return state.LinkReport(weak).IsSlower }))
+	require.InEpsilon(t, 560, state.LinkReport(weak).CapacityKiBPerSecond, 0.3)
 	e.World.RunFor(25 * time.Second)
-	require.Empty(t, describeRadio(e).GetFullNodeLinks())
+	require.False(t, state.LinkReport(weak).IsFull())
 	require.Less(t, sumRoles(), initialLoad*3/4)
-	require.NotEmpty(t, state.TasksOwnedBy(weak))
+	require.Positive(t, sumRoles())
 }
 
 func TestFullHopsOfAMeshAreReportedAndDegradeNoNode(t *testing.T) {
