@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path"
 	"path/filepath"
 	"strings"
 
@@ -19,7 +20,10 @@ import (
 
 func formatResultFileName(result client.Result) string {
 	if result.IsProvisional {
-		return result.Stage + "-" + strings.ReplaceAll(result.ID, "/", "-")
+		// The id ends with the node's run and the position. Only the position sorts the results.
+		prefix, position := path.Split(result.ID)
+		spool, run := path.Split(path.Clean(prefix))
+		return fmt.Sprintf("%s-%s%015s-%s", result.Stage, strings.ReplaceAll(spool, "/", "-"), position, run)
 	}
 	if result.Generation > 0 {
 		return fmt.Sprintf("%s.g%d-%d-%012d", result.Stage, result.Generation, result.Partition, result.Sequence)

@@ -93,3 +93,13 @@ func TestEachWriteToAFileHasWholeLines(t *testing.T) {
 	require.NoError(t, printer.flushOutput())
 	require.Equal(t, 5, checker.lineCount)
 }
+
+func TestFileNamesOfLocalResultsSortInTheirOrder(t *testing.T) {
+	t.Parallel()
+	var names []string
+	for _, id := range []string{"local/drone/0a/ff/513", "local/drone/0a/ff/1025", "local/drone/0a/11/1281"} {
+		names = append(names, formatResultFileName(client.Result{Stage: "detect", ID: id, IsProvisional: true}))
+	}
+	require.IsIncreasing(t, names)
+	require.Equal(t, "detect-local-drone-0a-000000000000513-ff", names[0])
+}

@@ -44,7 +44,11 @@ func convertToLocalConfig(in *invocation, config client.ConsumerConfig) client.L
 
 func deleteLocalConsumer(ctx context.Context, in *invocation, config client.ConsumerConfig) error {
 	err := in.client.DeleteLocalConsumer(ctx, convertToLocalConfig(in, config))
-	return in.printOnSuccess(err, "Local consumer %s has no cursor on that node now.", config.Name)
+	output := "results"
+	if config.DeadLetters {
+		output = "dead letters"
+	}
+	return in.printOnSuccess(err, "Local consumer %s has no cursor of the %s on that node now.", config.Name, output)
 }
 
 func formatPartition(task *furrowv1.TaskStatus) any {

@@ -96,11 +96,15 @@ func formatSpool(listed *furrowv1.Spool) table.Row {
 	}
 }
 
-// printSpoolCause prints nothing for a spool that is empty or uploading.
+// printSpoolCause prints nothing for a spool that is uploading, or is empty and retains nothing.
 func printSpoolCause(command *cobra.Command, listed *furrowv1.Spool) {
 	id, subject := listed.GetId(), fmt.Sprintf("Spool %s of %s", listed.GetId(), listed.GetNode())
 	cause := escapeCell(listed.GetCause())
 	switch listed.GetState() {
+	case spool.StateEmpty:
+		if cause != "" {
+			command.Printf("\n%s retains outputs\n  cause:   %s\n", subject, cause)
+		}
 	case spool.StateWaiting:
 		command.Printf("\n%s is waiting\n  cause:   %s\n", subject, cause)
 	case spool.StateHeld:

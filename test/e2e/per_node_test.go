@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -134,4 +135,31 @@ func TestResumeNamesAFailedPerNodeTask(t *testing.T) {
 	d.spoolLines(tractor, "unreadable\n")
 	d.waitForStatus("Per-node stage detect: 1 failed")
 	require.Contains(t, d.runCommand("", "pipeline", "resume", "survey"), "Restarted the failed tasks of pipeline survey: detect on node5.")
+}
+
+func TestLocalCursorOutlivesTheUpdateThatEndsItsOutput(t *testing.T) {
+	t.Parallel()
+	d, tractor := startPerNodeFixture(t)
+	local := []string{"--local", "--address", tractor.APIAddress, "--dead-letters", "--stage", "detect"}
+	d.runCommand("", append([]string{"consume", "survey", "--consumer", "reader"}, local...)...)
+	d.spoolLines(tractor, "unreadable\n")
+	d.waitUntil("the cursor retains the dead letter", func() bool {
+		return strings.Contains(d.runCommand("", "spool", "list"), "furrow consumer delete --local --stage detect --dead-letters")
+	})
+	d.runCommand("", "pipeline", "update", d.writeFile("survey.yaml", strings.Replace(perNodePipeline, "dead_letter", "stop", 1)))
+	d.waitForStatus("node5         2  running")
+	require.Equal(t, "unreadable\n", d.consumeLines(1, local...))
+	d.runCommand("", append([]string{"consumer", "delete", "survey", "reader"}, local...)...)
+}
+
+func TestPerNodeInputThatNoTaskCanProcessStallsItsPipeline(t *testing.T) {
+	t.Parallel()
+	d, tractor := startPerNodeFixture(t)
+	otherArchitecture := map[bool]string{true: "amd64", false: "arm64"}[runtime.GOARCH == "arm64"]
+	foreign := strings.NewReplacer("name: survey", "name: foreign", "./detector}", "./detector, arch: "+otherArchitecture+"}").Replace(perNodePipeline)
+	d.runCommand("", "pipeline", "submit", d.writeFile("foreign.yaml", foreign))
+	d.runCommand("soil\n", "publish", "foreign", "--spool", "--address", tractor.APIAddress)
+	d.waitUntil("the pipeline is stalled", func() bool {
+		return strings.Contains(d.runCommand("", "pipeline", "status", "foreign"), "foreign is stalled\n  cause:   detect on node node5")
+	})
 }

@@ -78,6 +78,16 @@ func TestDirectorySourceTakesEachFileOnceAcrossRestarts(t *testing.T) {
 	f.requireOutputs("directory.jpg/c.jpg=ignored")
 }
 
+func TestDirectorySourceNegatesASetAsAShellDoes(t *testing.T) {
+	t.Parallel()
+	f := newDirectoryFixture(t)
+	f.writeFiles("1", "_partial.jpg", "finished.jpg", "[!{]")
+	f.startSource(`pattern: "[!_]*.jpg"`)
+	f.requireOutputs("finished.jpg=1")
+	f.startSource(`pattern: '\[!\{]'`)
+	f.requireOutputs("[!{]=1")
+}
+
 func TestDirectorySourceWaitsForTheWriterOfAFile(t *testing.T) {
 	t.Parallel()
 	if runtime.GOOS != "linux" {

@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"furrow.example/furrow/internal/model/spec"
 )
 
 // maxAncestorCount exceeds the depth of any directory.
@@ -108,12 +110,12 @@ func (t *directoryTree) openParent(name string) (*os.File, error) {
 	return directory, err
 }
 
-// visitFiles passes visit the regular files below directory whose names match patterns, one for each level. As in a shell,
-// only a pattern that starts with a dot matches a name that does. It continues after an error, and returns the first.
+// visitFiles passes visit the regular files below directory whose names match patterns, one for each level.
+// It continues after an error, and returns the first.
 func (t *directoryTree) visitFiles(directory *os.File, prefix string, patterns []string, visit func(name string, status *unix.Stat_t)) error {
 	names, firstError := directory.Readdirnames(-1)
 	for _, name := range names {
-		if isMatch, _ := path.Match(patterns[0], name); !isMatch || name[0] == '.' && patterns[0][0] != '.' {
+		if !spec.MatchesFilePattern(patterns[0], name) {
 			continue
 		}
 		var status unix.Stat_t

@@ -157,6 +157,9 @@ func normalizeDirectorySource(source *furrowv1.DirectorySource) *violation {
 		return newConnectorViolation("path", "path %.80q is a directory of the operating system", source.Path)
 	case len(source.Pattern) > maxPathBytes || strings.Count(source.Pattern, "/") > 8 || slices.ContainsFunc(strings.Split(source.Pattern, "/"), isInvalidLevel):
 		return newConnectorViolation("pattern", "pattern is %.80q; expected one shell pattern for each of up to 9 levels below path, such as \"*.jpg\" or \"*/*.jpg\"", source.Pattern)
+	case findUnsupportedToken(source.Pattern) != "":
+		return newConnectorViolation("pattern", "pattern has %.80q, but braces and classes such as [:digit:] are not expanded; use *, ? and sets such as [0-9] or [!_], "+
+			"or escape it with a backslash", findUnsupportedToken(source.Pattern))
 	case source.SettleTimeMs > uint64(maxTimeout.Milliseconds()):
 		return newConnectorViolation("settle_time", "settle_time of %d ms exceeds %v", source.SettleTimeMs, maxTimeout)
 	}

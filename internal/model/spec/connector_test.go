@@ -69,6 +69,8 @@ func TestInvalidConnectorNamesItsLineAndCause(t *testing.T) {
 		"source: {directory: {path: /camera/../etc}}":                   `has "\.\."`,
 		"source: {directory: {path: //proc/self}}":                      "operating system",
 		"source: {directory: {path: /camera, pattern: '[a'}}":           "pattern is",
+		"source: {directory: {path: /camera, pattern: '*.{jpg,png}'}}":  "braces",
+		"source: {directory: {path: /camera, pattern: '[[:digit:]]*'}}": "classes",
 		"source: {directory: {path: /camera, pattern: ../*}}":           "pattern is",
 		"source: {directory: {path: /camera}}\n  placement: replicated": "line 6: .*always per node",
 	} {

@@ -91,7 +91,18 @@ func (s *server) findLocalConsumer(ctx context.Context, named *furrowv1.LocalCon
 		return consumer, err
 	}
 	consumer = spool.LocalConsumer{PipelineID: pipeline.ID, Pipeline: named.GetPipeline(), Name: named.GetName(), IsDeadLetters: named.GetDeadLetters()}
-	consumer.Stage, err = selectLocalOutput(spec.GetDefinition(pipeline.Spec), named.GetStage(), named.GetDeadLetters())
+	if consumer.Stage, err = selectLocalOutput(spec.GetDefinition(pipeline.Spec), named.GetStage(), named.GetDeadLetters()); err == nil {
+		return consumer, nil
+	}
+	// A cursor outlives the update that ends its kind of output, and must remain readable and deletable.
+	consumer.Stage = named.GetStage()
+	if callErr := s.loop.Call(ctx, func() {
+		if s.node.Spool.HasLocalCursor(consumer) {
+			err = nil
+		}
+	}); callErr != nil {
+		return spool.LocalConsumer{}, callErr
+	}
 	return consumer, err
 }
 

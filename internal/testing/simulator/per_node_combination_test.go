@@ -118,3 +118,14 @@ func TestLocalConsumerLearnsOfADamagedOutputThatItHasRetained(t *testing.T) {
 	require.Len(t, local.Errors, 1)
 	require.ErrorContains(t, local.Errors[0], "damaged")
 }
+
+func TestLocalConsumerOfDeadLettersRetainsNoResults(t *testing.T) {
+	t.Parallel()
+	s := startSurvey(t, framesStage, 1<<20)
+	consumer := spool.LocalConsumer{PipelineID: s.pipeline.ID, Pipeline: "survey", Stage: "frames", Name: "display", IsDeadLetters: true}
+	require.NoError(t, s.Await(func(done func(error)) { s.Node("n9").Spool.OpenLocalConsumer(consumer, done) }))
+	s.capture(3, 100_000)
+	s.World.RunFor(5 * time.Second)
+	require.Len(t, s.consumer.Results, 3)
+	require.Zero(t, s.Node("n9").Spool.GetUsage().UsedBytes)
+}

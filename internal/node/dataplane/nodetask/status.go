@@ -13,7 +13,7 @@ import (
 // ListStatuses describes this node's tasks of a pipeline, or of all pipelines if that is 0, without their health.
 func (s *Service) ListStatuses(pipeline ident.PipelineID) (statuses []*furrowv1.NodeTaskStatus) {
 	for _, listed := range platform.ListSortedValues(s.tasks) {
-		if listed.definition != nil && (pipeline == 0 || listed.id.Pipeline() == pipeline) {
+		if (listed.definition != nil || listed.feed.CountBacklog() > 0) && (pipeline == 0 || listed.id.Pipeline() == pipeline) {
 			statuses = append(statuses, listed.getStatus())
 		}
 	}
@@ -24,7 +24,7 @@ func (t *task) getStatus() *furrowv1.NodeTaskStatus {
 	condition := t.describeCondition()
 	status := &furrowv1.NodeTaskStatus{
 		PipelineId: uint64(t.id.Pipeline()), Stage: t.stageName, Node: t.node.env.Self.Name, State: string(condition.State), Reason: condition.Reason,
-		Revision: t.definition.ClusterRevision, BacklogCount: t.feed.CountBacklog(), SpooledOutputCount: t.feed.CountPendingOutputs(), HasHeldOutputs: t.feed.IsHeld(),
+		Revision: t.definition.GetClusterRevision(), BacklogCount: t.feed.CountBacklog(), SpooledOutputCount: t.feed.CountPendingOutputs(), HasHeldOutputs: t.feed.IsHeld(),
 	}
 	if t.run == nil || t.run.parts == nil {
 		return status
@@ -38,7 +38,9 @@ func (t *task) getStatus() *furrowv1.NodeTaskStatus {
 }
 
 func (t *task) describeCondition() taskstatus.Condition {
-	if t.run == nil {
+	if t.definition == nil {
+		return taskstatus.NewCondition(taskstatus.Unplaced, t.feed.Refusal.Error())
+	} else if t.run == nil {
 		return taskstatus.NewCondition(taskstatus.Ended, t.feed.Refusal.Error())
 	}
 	condition := t.run.describeCondition()

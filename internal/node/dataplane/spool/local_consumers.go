@@ -9,6 +9,7 @@ import (
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
 	"furrow.example/furrow/internal/node/dataplane/spool/spoolpb"
 )
 
@@ -62,6 +63,12 @@ func (s *Service) findLocalCursor(consumer LocalConsumer) (*spool, *spoolpb.Curs
 		return open, open.findCursor(consumer), nil
 	}
 	return nil, nil, errcode.New(errcode.NotFound, "stage %q has no local consumer %q on node %s", consumer.Stage, consumer.Name, s.env.Self.Name)
+}
+
+// HasLocalCursor reports whether the consumer has fetched, and was not deleted.
+func (s *Service) HasLocalCursor(consumer LocalConsumer) bool {
+	_, _, err := s.findLocalCursor(consumer)
+	return err == nil
 }
 
 // OpenLocalConsumer creates the consumer's cursor, unless it exists, at the oldest output that the node still has. done runs
@@ -202,7 +209,7 @@ func (s *spool) readResults(read *localRead, cursor *spoolpb.Cursor) (results []
 		prefix := s.formatIDPrefix(batch.GetIncarnation())
 		for index, message := range batch.GetMessages() {
 			position := start + uint64(index)
-			if position >= read.position && len(results) < read.maxCount && (message.Destination == ident.DeadLetterDestination) == read.consumer.IsDeadLetters {
+			if position >= read.position && len(results) < read.maxCount && isDeadLetter(message) == read.consumer.IsDeadLetters {
 				results = append(results, LocalResult{ID: prefix + strconv.FormatUint(position+1, 10), Key: string(message.Key), Payload: message.Payload})
 			}
 		}
@@ -249,6 +256,23 @@ func (s *spool) retainBatches(batches ...batchInfo) {
 	}
 }
 
+func isDeadLetter(message *proxypb.Message) bool {
+	return message.Destination == ident.DeadLetterDestination
+}
+
+// skipOtherOutputs moves each cursor past the retained batches that have nothing for it, because its consumer may not run.
+func (s *spool) skipOtherOutputs() {
+	for _, cursor := range s.state.Cursors {
+		index, _ := searchBatches(s.retained, cursor.Position>>indexBits)
+		for _, batch := range s.retained[index:] {
+			if cursor.IsDeadLetters && !batch.isAllResults || !cursor.IsDeadLetters && !batch.isAllDeadLetters {
+				break
+			}
+			cursor.Position = (batch.number + 1) << indexBits
+		}
+	}
+}
+
 // releaseRetainedBatches deletes the batches that nothing needs. It follows the write of the state that allows that.
 func (s *spool) releaseRetainedBatches() {
 	first := s.findFirstStoredBatch()
@@ -262,7 +286,11 @@ func (s *spool) releaseRetainedBatches() {
 func (s *spool) describeRetention() string {
 	for _, cursor := range s.state.Cursors {
 		if len(s.retained) > 0 && cursor.Position>>indexBits <= s.retained[0].number {
-			return fmt.Sprintf("the local consumer %q has yet to acknowledge uploaded outputs; run it, or remove it with `furrow consumer delete --local`", cursor.Consumer)
+			flags := "--local --stage " + strings.TrimSuffix(s.state.Target.Stage, outputSuffix)
+			if cursor.IsDeadLetters {
+				flags += " --dead-letters"
+			}
+			return fmt.Sprintf("the local consumer %q has yet to acknowledge uploaded outputs; run it, or remove it with `furrow consumer delete %s`", cursor.Consumer, flags)
 		}
 	}
 	return ""

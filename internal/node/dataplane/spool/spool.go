@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
 	"furrow.example/furrow/internal/node/dataplane/spool/spoolpb"
 	"furrow.example/furrow/internal/platform"
 )
@@ -54,11 +55,16 @@ type batchInfo struct {
 	// firstSequence numbers the first message among those of producer. Both are zero if the batch was damaged at the start.
 	firstSequence uint64
 	producer      *spoolpb.Producer
+	// isAllResults and isAllDeadLetters tell which local consumers can skip the batch. Both are false if it was damaged at the start.
+	isAllResults, isAllDeadLetters bool
 }
 
 func newBatchInfo(number uint64, batch *spoolpb.Batch) batchInfo {
+	messages := batch.GetMessages()
 	return batchInfo{
-		number: number, unixMilliseconds: batch.GetUnixMilliseconds(), messageCount: int32(max(1, len(batch.GetMessages()))),
+		isAllResults:     batch != nil && !slices.ContainsFunc(messages, isDeadLetter),
+		isAllDeadLetters: batch != nil && !slices.ContainsFunc(messages, func(message *proxypb.Message) bool { return !isDeadLetter(message) }),
+		number:           number, unixMilliseconds: batch.GetUnixMilliseconds(), messageCount: int32(max(1, len(messages))),
 		bytes: int32(max(minBatchBytes, batch.SizeVT()+int(batch.GetExternalPayloadBytes()))),
 	}
 }
@@ -159,6 +165,7 @@ func (s *spool) trimBatches(count int) {
 	s.countBatches(-1, s.batches[:count]...)
 	s.retainBatches(s.batches[:count]...)
 	s.batches = s.batches[count:]
+	s.skipOtherOutputs()
 	s.writeState()
 	s.releaseRetainedBatches()
 }

@@ -19,6 +19,8 @@ func AssessNodeTask(status *furrowv1.NodeTaskStatus) *furrowv1.Health {
 		return describe(Blocked, "its outputs are held, because the node has reported a loss", "Read the report with `furrow spool list`, and clear it with `furrow spool discard`.")
 	case state == taskstatus.Blocked:
 		return describe(Blocked, status.GetReason(), "See what fills the node with `furrow spool list`.")
+	case state == taskstatus.Unplaced:
+		return describe(Stalled, status.GetReason(), "Its input waits on that node. Run `furrow pipeline update` with artifacts that the node can use.")
 	case state == taskstatus.Waiting:
 		return describe(Late, status.GetReason(), "The task continues by itself when the outage ends.")
 	}
