@@ -37,7 +37,7 @@ func wrapSocket(socket net.PacketConn, restoresOrder bool) net.PacketConn {
 		wrapped.received = &reorderBuffer{}
 	}
 	if udpConn, ok := socket.(*net.UDPConn); ok {
-		return &radioUDPSocket{wrapped, udpConn, ipv4.NewPacketConn(udpConn)}
+		return &radioUDPSocket{wrapped, udpConn, udpbatch.NewMessageConn(udpConn)}
 	}
 	return wrapped
 }
@@ -106,8 +106,8 @@ func (s *radioSocket) SetReadDeadline(deadline time.Time) error {
 // radioUDPSocket adds the methods with which quic-go batches packets.
 type radioUDPSocket struct {
 	*radioSocket
-	conn      *net.UDPConn
-	batchConn *ipv4.PacketConn
+	conn        *net.UDPConn
+	messageConn *udpbatch.MessageConn
 }
 
 func (s *radioUDPSocket) SyscallConn() (syscall.RawConn, error) { return s.conn.SyscallConn() }
@@ -122,13 +122,13 @@ func (s *radioUDPSocket) ReadMsgUDP(buffer, _ []byte) (length, controlLength, fl
 }
 
 // ReadBatch is ReadFrom for several packets.
-func (s *radioUDPSocket) ReadBatch(messages []ipv4.Message, flags int) (int, error) {
+func (s *radioUDPSocket) ReadBatch(messages []ipv4.Message, _ int) (int, error) {
 	if packet, found := s.takeHeldPacket(); found {
 		message := &messages[0]
 		message.N, message.NN, message.Addr = copy(message.Buffers[0], packet.data), copy(message.OOB, packet.control), packet.source
 		return 1, nil
 	}
-	count, err := s.batchConn.ReadBatch(messages, flags)
+	count, err := s.messageConn.ReadBatch(messages)
 	if s.isReorderTimeout(err) {
 		messages[0].N, messages[0].NN = 0, 0
 		return 1, nil
@@ -145,7 +145,7 @@ func (s *radioUDPSocket) WriteMsgUDP(packets, control []byte, address *net.UDPAd
 	for packet := range slices.Chunk(packets, udpbatch.GetSegmentBytes(control)) {
 		s.sequences.writeSequence(packet)
 	}
-	if _, _, err := s.conn.WriteMsgUDP(packets, control, address); udpbatch.IsSegmentationError(err, control) {
+	if err := s.messageConn.WriteMessage(packets, control, address); udpbatch.IsSegmentationError(err, control) {
 		return 0, 0, err
 	}
 	return len(packets), len(control), nil

@@ -1,7 +1,6 @@
 package udpbatch
 
 import (
-	"net/netip"
 	"slices"
 	"unsafe"
 
@@ -80,10 +79,7 @@ func (r *batchReader) readPackets() {
 }
 
 func (r *batchReader) splitTrain(message *MessageHeader, slot *receiveSlot) {
-	source, segmentBytes := slot.source.Decode(), int(message.Length)
-	if index := slot.source.getInterfaceIndex(); index != 0 {
-		source = netip.AddrPortFrom(source.Addr().WithZone(r.socket.zones.findZone(index)), source.Port())
-	}
+	source, segmentBytes := r.socket.zones.decodeAddress(&slot.source), int(message.Length)
 	if int(message.Controllen) >= unix.CmsgLen(4) {
 		segmentBytes = int(slot.control.segmentBytes)
 	}

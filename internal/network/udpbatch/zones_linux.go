@@ -2,6 +2,7 @@ package udpbatch
 
 import (
 	"net"
+	"net/netip"
 	"strconv"
 )
 
@@ -19,6 +20,15 @@ func (c zoneCache) findIndex(zone string) int {
 		}
 	}
 	return c[zone]
+}
+
+// decodeAddress is SocketAddress.Decode with the zone.
+func (c zoneCache) decodeAddress(encoded *SocketAddress) netip.AddrPort {
+	address := encoded.Decode()
+	if index := encoded.getInterfaceIndex(); index != 0 {
+		return netip.AddrPortFrom(address.Addr().WithZone(c.findZone(index)), address.Port())
+	}
+	return address
 }
 
 // findZone returns the name of an interface, or "" if it has been removed.
