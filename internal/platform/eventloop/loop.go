@@ -35,6 +35,7 @@ type Loop struct {
 	stopped  chan struct{}
 
 	moderation moderation
+	onWakeup   func(now, delay time.Duration)
 	isTicking  bool
 	// spareEvents is the array of the last batch, which the next one reuses.
 	spareEvents, idleCallbacks              []func()
@@ -44,8 +45,6 @@ type Loop struct {
 	posted []func()
 	// isWaiting means that the next Post must wake the poller.
 	isWaiting bool
-	// waitDeadline is when the loop should wake up, or noDeadline while it runs.
-	waitDeadline, maxWakeupDelay time.Duration
 }
 
 // New returns a loop whose calendar time comes from wallTime. It needs no Close, and can run in the virtual time of
@@ -62,7 +61,7 @@ func Open(wallTime func() time.Time) (*Loop, error) {
 }
 
 func newLoop(wallTime func() time.Time, poller poller) *Loop {
-	return &Loop{origin: time.Now(), wallTime: wallTime, poller: poller, stopped: make(chan struct{}), waitDeadline: noDeadline}
+	return &Loop{origin: time.Now(), wallTime: wallTime, poller: poller, stopped: make(chan struct{}), onWakeup: func(_, _ time.Duration) {}}
 }
 
 // Close releases the descriptors of a loop that is not running.
@@ -203,27 +202,20 @@ func (l *Loop) prepareWait() bool {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.isWaiting = len(l.posted) == 0; l.isWaiting {
-		l.waitDeadline = deadline
-	}
+	l.isWaiting = len(l.posted) == 0
 	return l.isWaiting
 }
 
 // finishWait reports whether Post has ended the wait.
 func (l *Loop) finishWait() (now time.Duration, isPosted bool) {
-	now = l.Now()
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	isPosted = !l.isWaiting
-	l.isWaiting, l.waitDeadline, l.maxWakeupDelay = false, noDeadline, max(l.maxWakeupDelay, now-l.waitDeadline)
+	isPosted, l.isWaiting = !l.isWaiting, false
+	l.mutex.Unlock()
+	now = l.Now()
+	l.onWakeup(now, max(0, now-l.armedDeadline))
 	return now, isPosted
 }
 
-// TakeWakeupDelay returns the longest time since the last call for which an idle loop with an expired timer has waited for
-// a processor. Any goroutine may call it.
-func (l *Loop) TakeWakeupDelay() (delay time.Duration) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	delay, l.maxWakeupDelay = max(l.maxWakeupDelay, l.Now()-l.waitDeadline), 0
-	return delay
-}
+// OnWakeup sets the listener that runs whenever the loop has been idle. delay is how long the loop has then waited for a
+// processor although a timer had expired. It must be called before Run.
+func (l *Loop) OnWakeup(listener func(now, delay time.Duration)) { l.onWakeup = listener }

@@ -81,6 +81,7 @@ func runIncarnation(ctx context.Context, config *Config, credentials *pki.Creden
 			return err
 		}
 	}
+	d.startProcessorGovernor()
 	startCollectorTuning() // The start reads every stored entry, which must not count as a busy period.
 	config.Logger.Info("node started", "member", d.Node.Env.Self.String(), "address", d.config.Advertise, "api", d.config.AdvertiseAPI)
 
@@ -98,10 +99,6 @@ func runIncarnation(ctx context.Context, config *Config, credentials *pki.Creden
 	})
 	group.Go(func() error {
 		d.watchFiles(ctx)
-		return nil
-	})
-	group.Go(func() error {
-		d.adjustProcessors(ctx)
 		return nil
 	})
 	group.Go(func() error { return d.Store.Run(ctx) })

@@ -1,18 +1,20 @@
 package daemon
 
 import (
-	"context"
 	"os"
 	"runtime"
 	"sync"
 	"syscall"
 	"time"
+
+	"furrow.example/furrow/internal/platform/eventloop"
 )
 
 const (
-	// processorSampleInterval also bounds how long one goroutine can hold the only processor: the runtime preempts only
-	// while its monitor thread is awake, and each timer wakes that thread.
-	processorSampleInterval = 100 * time.Millisecond
+	// A wakeup of the event loop takes a sample after minSampleInterval, and a timer of the runtime after maxSampleInterval.
+	// That timer rarely fires, but bounds how long one goroutine can hold the only processor: the runtime preempts only
+	// while its monitor thread is awake, and that thread sleeps until the next timer.
+	minSampleInterval, maxSampleInterval = 70 * time.Millisecond, 100 * time.Millisecond
 	// A node needs all processors from busyCoreShare of one core, and keeps them for busyHoldTime after it last used
 	// lightCoreShare. The gap exceeds the CPU time that more processors cost.
 	busyCoreShare, lightCoreShare = 0.7, 0.45
@@ -22,48 +24,71 @@ const (
 	blockedHoldTime = 30 * time.Second
 )
 
-// getMaxProcessorCount returns the runtime's choice, from before adjustProcessors has replaced it.
+// getMaxProcessorCount returns the runtime's choice, from before a processorGovernor has replaced it.
 var getMaxProcessorCount = sync.OnceValue(func() int { return runtime.GOMAXPROCS(0) })
 
-// adjustProcessors runs the process on one processor while that suffices, until ctx ends. With more, the runtime wakes a
-// second thread whenever one goroutine readies another. An operator's GOMAXPROCS disables it. See journal/decisions/reactor.md.
-func (d *Daemon) adjustProcessors(ctx context.Context) {
-	maxCount := getMaxProcessorCount()
-	if os.Getenv("GOMAXPROCS") != "" || maxCount == 1 {
+// processorGovernor runs the process on one processor while that suffices. With more, the runtime wakes a second thread
+// whenever one goroutine readies another. See journal/decisions/reactor.md.
+type processorGovernor struct {
+	loop *eventloop.Loop
+
+	mutex    sync.Mutex
+	timer    *time.Timer
+	policy   processorPolicy
+	isClosed bool
+}
+
+// startProcessorGovernor does nothing if the operator has set GOMAXPROCS.
+func (d *Daemon) startProcessorGovernor() {
+	if os.Getenv("GOMAXPROCS") != "" || getMaxProcessorCount() == 1 {
 		return
 	}
-	defer runtime.GOMAXPROCS(maxCount)
-	ticker := time.NewTicker(processorSampleInterval)
-	defer ticker.Stop()
-	// The start reads the disk and makes handshakes.
-	policy := processorPolicy{previous: d.readProcessorSample(), releaseTime: d.Loop.Now() + busyHoldTime}
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		count := 1
-		if policy.needsAllProcessors(d.readProcessorSample()) {
-			count = maxCount
-		}
-		runtime.GOMAXPROCS(count) // Only a change stops the world.
+	now := d.Loop.Now()
+	// A node that has just started makes many handshakes.
+	g := &processorGovernor{loop: d.Loop, policy: processorPolicy{previous: readProcessorSample(now, 0), releaseTime: now + busyHoldTime}}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.timer = time.AfterFunc(maxSampleInterval, func() { g.adjustProcessors(g.loop.Now(), 0) })
+	d.Loop.OnWakeup(g.adjustProcessors)
+	d.resources = append(d.resources, g)
+}
+
+func (g *processorGovernor) adjustProcessors(now, wakeupDelay time.Duration) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.isClosed || now-g.policy.previous.time < minSampleInterval && wakeupDelay < maxWakeupDelay {
+		return
 	}
+	g.timer.Reset(maxSampleInterval)
+	count := 1
+	if g.policy.needsAllProcessors(readProcessorSample(now, wakeupDelay)) {
+		count = getMaxProcessorCount()
+	}
+	runtime.GOMAXPROCS(count) // Only a change stops the world.
+}
+
+func (g *processorGovernor) Close() error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.isClosed = true
+	g.timer.Stop()
+	runtime.GOMAXPROCS(getMaxProcessorCount())
+	return nil
 }
 
 type processorSample struct {
-	// cpuTime is cumulative. wakeupDelay is the longest since the previous sample.
+	// cpuTime is cumulative.
 	time, cpuTime, wakeupDelay time.Duration
 }
 
-func (d *Daemon) readProcessorSample() processorSample {
+func readProcessorSample(now, wakeupDelay time.Duration) processorSample {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return processorSample{time: d.Loop.Now(), cpuTime: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), wakeupDelay: d.Loop.TakeWakeupDelay()}
+	return processorSample{time: now, cpuTime: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), wakeupDelay: wakeupDelay}
 }
 
 type processorPolicy struct {
-	previous processorSample
+	previous, secondPrevious processorSample
 	// The node has all processors until releaseTime.
 	releaseTime time.Duration
 }
@@ -73,14 +98,17 @@ func (p *processorPolicy) needsAllProcessors(sample processorSample) bool {
 	if p.previous.time < p.releaseTime {
 		threshold = lightCoreShare
 	}
-	// A late sample is followed by an early one, whose share says little.
-	if cpuTime.Seconds() >= threshold*max(sample.time-p.previous.time, processorSampleInterval).Seconds() {
+	// The share of a short interval says little.
+	if cpuTime.Seconds() >= threshold*max(sample.time-p.previous.time, minSampleInterval).Seconds() {
 		p.releaseTime = max(p.releaseTime, sample.time+busyHoldTime)
+	}
+	if sample.time-sample.wakeupDelay < p.previous.time { // The previous sample was taken during the delay.
+		cpuTime = sample.cpuTime - p.secondPrevious.cpuTime
 	}
 	// A delay in which this process did not compute comes from the host, and more threads would only add to it.
 	if sample.wakeupDelay >= maxWakeupDelay && cpuTime >= sample.wakeupDelay {
 		p.releaseTime = sample.time + blockedHoldTime
 	}
-	p.previous = sample
+	p.previous, p.secondPrevious = sample, p.previous
 	return sample.time < p.releaseTime
 }
