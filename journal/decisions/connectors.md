@@ -52,9 +52,8 @@ A former owner that still reaches the broker would take the session back after e
 | Accept them | Not chosen: up to 4,096 with each failover or lost connection. |
 | QoS 2 | Not built. It applies only if every publisher uses it. |
 | Drop a `DUP` whose packet id and content were logged | Unsafe. A broker that reuses the lowest free id, and a sensor that repeats a value, would lose a message. |
-| **The same, after proof that the broker counts through all ids** | Chosen. It logs 10 bytes a message. With mosquitto, the fault test has had no duplicate. No other broker was run. |
-
-The proof has a gap: an acknowledgement that takes over a second to reach a broker that reuses ids, followed by a crash at the first reuse, with equal content.
+| The same, after evidence that the broker counts through all ids | Built in c7f6b6b9. It could [lose a message](../bugs/mqtt-reused-packet-id.md). |
+| **The same, up to a message whose acknowledgement is withheld** | Chosen. It logs 10 bytes a message, and needs no assumption on the numbering. |
 
 ## Directories
 

@@ -29,10 +29,10 @@ var connectorCatalog = []defect{
 		check:    check{runnerDirectory, "TestDirectorySourceReleasesFilesOnlyAfterTheUpload", "before the upload"},
 	},
 	{
-		name:     "drop a repeated packet without proof of the broker's numbering",
-		file:     connectorDirectory + "/mqtt_history.go",
-		original: "message.Duplicate() && isTrusted {",
-		mutated:  "message.Duplicate() && (isTrusted || found) {",
-		check:    check{connectorDirectory, "TestHistoryKeepsEqualMessagesOfABrokerThatReusesPacketIDs", "Not equal"},
+		name:     "acknowledge the last message of the history, so that the broker may reuse its id",
+		file:     connectorDirectory + "/mqtt_source.go",
+		original: "s.acknowledger.scheduleAcknowledgements(step, 1)",
+		mutated:  "s.acknowledger.scheduleAcknowledgements(step, 0)",
+		check:    check{connectorDirectory, "TestMQTTSourceKeepsAnEqualMessageWithAReusedPacketID", "Not equal"},
 	},
 }

@@ -43,6 +43,7 @@ type mqttConnection struct {
 	client  *paho.Client
 	session *state.State
 	socket  *mqttSocket
+	pinger  mqttPinger
 	reply   *paho.Connack
 	// ended has the cause of the connection's end.
 	ended context.Context
@@ -78,7 +79,7 @@ func (b mqttBroker) startSession(conn net.Conn, request *paho.Connect, queue *mq
 	ended, end := context.WithCancelCause(context.Background())
 	c := &mqttConnection{session: state.NewInMemory(), socket: newMQTTSocket(conn, b.timeout, queue), ended: ended, end: end}
 	c.client = paho.NewClient(paho.ClientConfig{
-		Conn: c.socket, Session: unacknowledgingSession{c.session}, AuthHandler: refusingAuther{}, PingHandler: periodicPinger{},
+		Conn: c.socket, Session: unacknowledgingSession{c.session}, AuthHandler: refusingAuther{}, PingHandler: &c.pinger,
 		PacketTimeout: math.MaxInt64 / 2, // The reply to a subscription can follow a long backlog.
 		OnClientError: func(err error) { end(fmt.Errorf("the connection to %s has ended: %w", b.address, err)) },
 		OnServerDisconnect: func(packet *paho.Disconnect) {
@@ -110,6 +111,7 @@ func (c *mqttConnection) close() {
 	if c == nil {
 		return
 	}
+	c.end(net.ErrClosed)
 	timer := time.AfterFunc(disconnectTimeout, func() { _ = c.socket.Close() })
 	defer timer.Stop()
 	_, _ = (&paho.Disconnect{}).Packet().WriteTo(c.socket) // After an error, the client ends too.

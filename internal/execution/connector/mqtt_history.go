@@ -1,45 +1,45 @@
 package connector
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/eclipse/paho.golang/paho"
 )
 
 const (
-	// The entry of a step has historyPrefix and the step's number as its name. Its value is the byte hasProof, and then
-	// the packet id and the hash of each message.
+	// The entry of a step has historyPrefix and the step's number as its name. Its value has the packet id and the hash of each message.
 	historyPrefix = "packets/"
 	packetBytes   = 10
-	// reuseDelay is the time after an acknowledgement from which a broker that reuses packet ids early would do so.
-	reuseDelay = time.Second
 )
 
-// packetHistory recognizes the messages that a broker sends again, because the acknowledgement after their commit was
-// lost. Such a message has the flag DUP, and the packet id and content of one in the history.
+// packetHistory recognizes the messages that a broker sends again, because the acknowledgement after their commit was lost.
 //
-// So may a new message, if the broker has reused an acknowledged id for equal content. The history therefore drops nothing until it
-// has proof that the broker counts through all ids: no id in it repeats, and either it has more ids than can be
-// unacknowledged, or a message has had a new id long after an acknowledgement had freed one.
+// A packet id and a content prove nothing, because a broker may reuse an acknowledged id for an equal message. The source
+// therefore withholds the acknowledgement of the history's last message until a later message, or the deletion of the history,
+// has committed. The broker cannot reuse that id, and starts the next connection with all unacknowledged messages in their
+// order. Those up to the withheld one are thus repetitions, and all later ones are new.
 type packetHistory struct {
-	// steps has the last receiveMaximum+1 messages or more, without those of current.
-	steps   []historyStep
-	current []byte
-	// packets has the newest hash of each id, and packetCount the number of messages, both with current.
-	packets     map[uint16]packetUse
+	// sessionName is a part of each hash, so that no message of another session matches.
+	sessionName string
+	// steps has the last receiveMaximum messages or more, without those of current.
+	steps       []historyStep
+	current     []byte
 	packetCount int
-	hasProof    bool
-	// acknowledgementTime is that of the first acknowledgement on this connection, or zero.
-	acknowledgementTime time.Time
-	nextNumber          uint64
+	nextNumber  uint64
 	// obsolete has the numbers of the entries that the next step deletes.
 	obsolete []uint64
+
+	// expected has the packets that this connection may still repeat. It ends with the withheld one, or is empty.
+	expected []byte
+	// repeatedIDs has the packet ids that have matched so far.
+	repeatedIDs []uint16
 }
 
 type historyStep struct {
@@ -47,71 +47,74 @@ type historyStep struct {
 	packets []byte
 }
 
-type packetUse struct {
-	hash  uint64
-	count int
-}
-
 func formatHistoryName(number uint64) string { return fmt.Sprintf("%s%016x", historyPrefix, number) }
 
 func (h *packetHistory) restore(entries map[string][]byte) {
-	h.packets = map[uint16]packetUse{}
 	for _, name := range slices.Sorted(maps.Keys(entries)) {
-		if suffix, isStep := strings.CutPrefix(name, historyPrefix); isStep && len(entries[name])%packetBytes == 1 {
+		if suffix, isStep := strings.CutPrefix(name, historyPrefix); isStep {
 			number, _ := strconv.ParseUint(suffix, 16, 64)
-			step := historyStep{number: number, packets: entries[name][1:]}
-			h.steps, h.hasProof, h.nextNumber = append(h.steps, step), entries[name][0] != 0, number+1
-			for packet := range slices.Chunk(step.packets, packetBytes) {
-				h.addPacket(binary.BigEndian.Uint16(packet), binary.BigEndian.Uint64(packet[2:]))
-			}
+			h.steps, h.nextNumber = append(h.steps, historyStep{number: number, packets: entries[name]}), number+1
+			h.packetCount += len(entries[name]) / packetBytes
 		}
 	}
 }
 
-func (h *packetHistory) addPacket(id uint16, hash uint64) {
-	h.packets[id], h.packetCount = packetUse{hash: hash, count: h.packets[id].count + 1}, h.packetCount+1
+func (h *packetHistory) isEmpty() bool { return len(h.steps)+len(h.current) == 0 }
+
+// isMatching reports whether the connection has yet to repeat the withheld message.
+func (h *packetHistory) isMatching() bool { return len(h.expected) > 0 }
+
+// startConnection follows the end of a step.
+func (h *packetHistory) startConnection() {
+	h.expected, h.repeatedIDs = nil, nil
+	for _, step := range h.steps {
+		h.expected = append(h.expected, step.packets...)
+	}
 }
 
-// startConnection forgets the messages of another session.
-func (h *packetHistory) startConnection(isSameSession bool) {
-	h.acknowledgementTime, h.hasProof = time.Time{}, h.hasProof && isSameSession
-	for !isSameSession && len(h.steps) > 0 {
+func (h *packetHistory) encodePacket(message *paho.Publish) []byte {
+	hash := xxhash.Sum64(binary.BigEndian.AppendUint64([]byte(h.sessionName+message.Topic), xxhash.Sum64(message.Payload)))
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(make([]byte, 0, packetBytes), message.PacketID), hash)
+}
+
+// matchMessage reports whether message continues a repetition of the history's end. If that is complete, it returns its packet ids.
+func (h *packetHistory) matchMessage(message *paho.Publish) (isMatch bool, repeatedIDs []uint16) {
+	packet, offset := h.encodePacket(message), 0
+	if len(h.repeatedIDs) == 0 { // An unacknowledged message is the last with its id.
+		for offset = len(h.expected) - packetBytes; offset > 0 && !bytes.HasPrefix(h.expected[offset:], packet[:2]); {
+			offset -= packetBytes
+		}
+	}
+	if !message.Duplicate() || offset < 0 || !bytes.HasPrefix(h.expected[offset:], packet) {
+		return false, nil
+	}
+	if h.expected, h.repeatedIDs = h.expected[offset+packetBytes:], append(h.repeatedIDs, message.PacketID); !h.isMatching() {
+		repeatedIDs, h.repeatedIDs = h.repeatedIDs, nil
+	}
+	return true, repeatedIDs
+}
+
+func (h *packetHistory) addMessage(message *paho.Publish) {
+	h.current, h.packetCount = append(h.current, h.encodePacket(message)...), h.packetCount+1
+}
+
+// deleteMessages precedes the first addMessage of a step. It reports whether a part of a repetition had matched.
+func (h *packetHistory) deleteMessages() (hadPartialMatch bool) {
+	for len(h.steps) > 0 {
 		h.removeOldestStep()
 	}
-}
-
-func (h *packetHistory) noteAcknowledgement(now time.Time) {
-	if h.acknowledgementTime.IsZero() {
-		h.acknowledgementTime = now
-	}
-}
-
-// addMessage reports whether a message of QoS 1 is new.
-func (h *packetHistory) addMessage(message receivedMessage) (isNew bool) {
-	hash := xxhash.Sum64(binary.BigEndian.AppendUint64([]byte(message.Topic), xxhash.Sum64(message.Payload)))
-	isTrusted := len(h.packets) == h.packetCount && (h.hasProof || h.packetCount > receiveMaximum)
-	if use, found := h.packets[message.PacketID]; found && use.hash == hash && message.Duplicate() && isTrusted {
-		return false
-	}
-	h.addPacket(message.PacketID, hash)
-	h.current = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(h.current, message.PacketID), hash)
-	isLate := !h.acknowledgementTime.IsZero() && message.arrivalTime.Sub(h.acknowledgementTime) >= reuseDelay
-	h.hasProof = len(h.packets) == h.packetCount && (h.hasProof || isLate)
-	return true
+	hadPartialMatch, h.expected, h.repeatedIDs = len(h.repeatedIDs) > 0, nil, nil
+	return hadPartialMatch
 }
 
 // finishStep adds the changes since its last call to writes.
 func (h *packetHistory) finishStep(writes map[string][]byte) {
 	if len(h.current) > 0 {
-		value := append([]byte{0}, h.current...)
-		if h.hasProof {
-			value[0] = 1
-		}
-		writes[formatHistoryName(h.nextNumber)] = value
-		h.steps, h.current = append(h.steps, historyStep{number: h.nextNumber, packets: value[1:]}), h.current[:0]
+		writes[formatHistoryName(h.nextNumber)] = h.current
+		h.steps, h.current = append(h.steps, historyStep{number: h.nextNumber, packets: h.current}), nil
 		h.nextNumber++
 	}
-	for len(h.steps) > 0 && h.packetCount-len(h.steps[0].packets)/packetBytes > receiveMaximum {
+	for len(h.steps) > 0 && h.packetCount-len(h.steps[0].packets)/packetBytes >= receiveMaximum {
 		h.removeOldestStep()
 	}
 	for _, number := range h.obsolete {
@@ -121,14 +124,6 @@ func (h *packetHistory) finishStep(writes map[string][]byte) {
 }
 
 func (h *packetHistory) removeOldestStep() {
-	for packet := range slices.Chunk(h.steps[0].packets, packetBytes) {
-		id := binary.BigEndian.Uint16(packet)
-		if use := h.packets[id]; use.count > 1 {
-			h.packets[id] = packetUse{hash: use.hash, count: use.count - 1}
-		} else {
-			delete(h.packets, id)
-		}
-		h.packetCount--
-	}
+	h.packetCount -= len(h.steps[0].packets) / packetBytes
 	h.obsolete, h.steps[0], h.steps = append(h.obsolete, h.steps[0].number), historyStep{}, h.steps[1:]
 }

@@ -2,7 +2,6 @@ package connector
 
 import (
 	"sync"
-	"time"
 
 	"github.com/eclipse/paho.golang/paho"
 )
@@ -13,11 +12,6 @@ const (
 	queuedMessageBytes = 256
 )
 
-type receivedMessage struct {
-	*paho.Publish
-	arrivalTime time.Time
-}
-
 // mqttQueue passes the messages of one connection from the client's goroutines to the source.
 type mqttQueue struct {
 	// firstMessage is closed when one has arrived.
@@ -25,7 +19,7 @@ type mqttQueue struct {
 
 	mutex     sync.Mutex
 	hasSpace  sync.Cond
-	messages  []receivedMessage
+	messages  []*paho.Publish
 	byteCount int
 	// wake is not nil while the source waits for a message.
 	wake                   func()
@@ -46,7 +40,7 @@ func (q *mqttQueue) addMessage(received paho.PublishReceived) (isHandled bool, _
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if !q.isDiscarding {
-		q.messages, q.byteCount = append(q.messages, receivedMessage{received.Packet, time.Now()}), q.byteCount+measureMessage(received.Packet)
+		q.messages, q.byteCount = append(q.messages, received.Packet), q.byteCount+measureMessage(received.Packet)
 	}
 	if q.wake != nil {
 		q.wake()
@@ -56,7 +50,7 @@ func (q *mqttQueue) addMessage(received paho.PublishReceived) (isHandled bool, _
 }
 
 // takeMessage reports false if the queue is empty, and then calls wake with the next message.
-func (q *mqttQueue) takeMessage(wake func()) (message receivedMessage, found bool) {
+func (q *mqttQueue) takeMessage(wake func()) (message *paho.Publish, found bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if len(q.messages) == 0 {
@@ -64,7 +58,7 @@ func (q *mqttQueue) takeMessage(wake func()) (message receivedMessage, found boo
 		return message, false
 	}
 	message = q.messages[0]
-	q.messages[0], q.messages, q.byteCount = receivedMessage{}, q.messages[1:], q.byteCount-measureMessage(message.Publish)
+	q.messages[0], q.messages, q.byteCount = nil, q.messages[1:], q.byteCount-measureMessage(message)
 	q.hasSpace.Signal()
 	return message, true
 }

@@ -71,11 +71,16 @@ func (s *mqttSocket) Close() error {
 	return s.Conn.Close()
 }
 
-// periodicPinger leaves the detection of a silent broker to mqttSocket.Read. The client's own ends a connection whose reply
+// mqttPinger leaves the detection of a silent broker to mqttSocket.Read. The client's own ends a connection whose reply
 // waits behind a backlog, as on a slow link or while the task is paused.
-type periodicPinger struct{}
+type mqttPinger struct {
+	mutex                 sync.Mutex
+	pingCount, replyCount uint64
+	// onReply is nil, or follows each reply.
+	onReply func()
+}
 
-func (periodicPinger) Run(ctx context.Context, conn net.Conn, brokerKeepAliveSeconds uint16) error {
+func (p *mqttPinger) Run(ctx context.Context, conn net.Conn, brokerKeepAliveSeconds uint16) error {
 	interval := time.Duration(keepAliveSeconds) * time.Second
 	if brokerKeepAliveSeconds > 0 {
 		interval = min(interval, time.Duration(brokerKeepAliveSeconds)*time.Second)
@@ -85,14 +90,37 @@ func (periodicPinger) Run(ctx context.Context, conn net.Conn, brokerKeepAliveSec
 		case <-ctx.Done():
 			return nil
 		case <-ticks:
-			if _, err := packets.NewControlPacket(packets.PINGREQ).WriteTo(conn); err != nil {
-				return err
-			}
+			p.sendPing(conn, nil)
 		}
 	}
 }
 
-func (periodicPinger) PacketSent()             {}
-func (periodicPinger) PacketReceived()         {}
-func (periodicPinger) PingResp()               {}
-func (periodicPinger) SetDebug(paholog.Logger) {}
+// sendPing returns the number of the ping. onReply, unless nil, replaces the previous function.
+func (p *mqttPinger) sendPing(conn net.Conn, onReply func()) (number uint64) {
+	p.mutex.Lock()
+	if p.pingCount++; onReply != nil {
+		p.onReply = onReply
+	}
+	number = p.pingCount
+	p.mutex.Unlock()
+	_, _ = packets.NewControlPacket(packets.PINGREQ).WriteTo(conn) // After an error, the socket is closed.
+	return number
+}
+
+func (p *mqttPinger) hasReply(number uint64) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.replyCount >= number
+}
+
+func (p *mqttPinger) PingResp() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.replyCount++; p.onReply != nil {
+		p.onReply()
+	}
+}
+
+func (*mqttPinger) PacketSent()             {}
+func (*mqttPinger) PacketReceived()         {}
+func (*mqttPinger) SetDebug(paholog.Logger) {}

@@ -28,11 +28,13 @@ const (
 // mqttSource receives with QoS 1 in a session that outlasts its connections and owners.
 type mqttSource struct {
 	mqttBroker
-	settings   *furrowv1.MqttSource
-	connection *mqttConnection
-	queue      *mqttQueue
-	// subscribed ends when the connection has the current topics.
-	subscribed context.Context
+	settings     *furrowv1.MqttSource
+	connection   *mqttConnection
+	queue        *mqttQueue
+	acknowledger *mqttAcknowledger
+	// subscribed ends when the connection has the current topics. startSubscription is nil once it has been called or scheduled.
+	subscribed        context.Context
+	startSubscription func() error
 	// session has the lines that sessionEntry should have, and storedSession those that it has.
 	session, storedSession []string
 	history                packetHistory
@@ -45,6 +47,7 @@ func newMQTTSource(i *instance, settings *furrowv1.MqttSource) (source, error) {
 	}
 	s := &mqttSource{mqttBroker: broker, settings: settings}
 	s.session = []string{s.address, s.selectClientID()}
+	s.history.sessionName = strings.Join(s.session, "\n") + "\n"
 	for _, topic := range settings.Topics {
 		s.session = append(s.session, s.replaceNode(topic))
 	}
@@ -73,22 +76,16 @@ func (s *mqttSource) poll(step *sourceStep) error {
 			return err
 		}
 	}
-	connection, endError := s.connection, context.Cause(s.connection.ended) // All its messages are queued by then.
-	var packetIDs []uint16
-	for !step.isFull() && len(packetIDs) < maxStepInputs {
-		message, found := s.queue.takeMessage(step.wake)
-		if !found {
-			break
-		}
-		if message.QoS > 0 {
-			packetIDs = append(packetIDs, message.PacketID)
-		}
-		if message.QoS == 0 || s.history.addMessage(message) {
-			step.emit(message.Topic, message.Payload)
-		}
+	endError := context.Cause(s.connection.ended) // All its messages are queued by then.
+	switch hasPackets := s.takeMessages(step); {
+	case hasPackets:
+		s.acknowledger.scheduleAcknowledgements(step, 1)
+	case endError == nil && !s.history.isEmpty() && s.acknowledger.confirmIdle():
+		s.deleteHistory()
+		s.acknowledger.scheduleAcknowledgements(step, 0)
 	}
-	if s.history.finishStep(step.writes); len(packetIDs) > 0 {
-		step.callbacks = append(step.callbacks, func() error { return s.acknowledgePackets(connection, packetIDs) })
+	if s.history.finishStep(step.writes); s.startSubscription != nil && !s.history.isMatching() {
+		step.callbacks, s.startSubscription = append(step.callbacks, s.startSubscription), nil
 	}
 	if s.subscribed.Err() != nil && endError == nil && !slices.Equal(s.storedSession, s.session) {
 		s.storedSession, step.writes[sessionEntry] = s.session, []byte(strings.Join(s.session, "\n"))
@@ -102,18 +99,39 @@ func (s *mqttSource) poll(step *sourceStep) error {
 	return nil
 }
 
-// acknowledgePackets ignores the end of connection, after which the broker sends the messages again.
-func (s *mqttSource) acknowledgePackets(connection *mqttConnection, packetIDs []uint16) error {
-	if connection != s.connection {
-		return nil
+// takeMessages reports whether step has added packets to the acknowledger.
+func (s *mqttSource) takeMessages(step *sourceStep) (hasPackets bool) {
+	for !step.isFull() {
+		message, found := s.queue.takeMessage(step.wake)
+		if !found {
+			break
+		}
+		if message.QoS > 0 && s.history.isMatching() {
+			if isMatch, repeatedIDs := s.history.matchMessage(message); isMatch {
+				s.acknowledger.addPackets(repeatedIDs...)
+				hasPackets = len(repeatedIDs) > 0
+				continue
+			} else if s.deleteHistory() {
+				break
+			}
+		}
+		if step.emit(message.Topic, message.Payload); message.QoS > 0 {
+			s.history.addMessage(message)
+			s.acknowledger.addPackets(message.PacketID)
+			hasPackets = true
+		}
 	}
-	connection.socket.setCorked(true)
-	for _, id := range packetIDs {
-		_ = connection.session.Ack(&packets.Publish{PacketID: id, QoS: 1})
+	return hasPackets
+}
+
+// deleteHistory ends the connection if the source has skipped messages that may be new. The next one delivers them again.
+func (s *mqttSource) deleteHistory() (hasEndedConnection bool) {
+	if !s.history.deleteMessages() {
+		return false
 	}
-	connection.socket.setCorked(false)
-	s.history.noteAcknowledgement(time.Now())
-	return nil
+	s.queue.discardMessages()
+	s.connection.end(fmt.Errorf("%s has repeated only a part of the unacknowledged messages, so the source receives them again as new", s.address))
+	return true
 }
 
 // openSession returns with the first message if that precedes the reply to the subscription, which may wait behind a backlog.
@@ -130,18 +148,28 @@ func (s *mqttSource) openSession(wake func()) error {
 	if isKnown && !connection.reply.SessionPresent {
 		s.logger.Printf("%s has lost the session %q, and with it any messages that it had not delivered", s.address, s.session[clientIDLine])
 	}
-	s.history.startConnection(connection.reply.SessionPresent && (isKnown || len(storedTopics) == 0))
 	subscribed, finishSubscription := context.WithCancel(context.Background())
-	go func() {
-		if err := s.subscribe(connection, storedTopics); err != nil {
-			connection.end(err)
-		} else {
-			finishSubscription()
-			wake()
-		}
-	}()
-	s.connection, s.queue, s.subscribed = connection, queue, subscribed
+	startSubscription := func() error {
+		go func() {
+			if err := s.subscribe(connection, storedTopics); err != nil {
+				connection.end(err)
+			} else {
+				finishSubscription()
+				wake()
+			}
+		}()
+		return nil
+	}
+	s.connection, s.queue, s.acknowledger, s.subscribed = connection, queue, newMQTTAcknowledger(connection, wake), subscribed
 	context.AfterFunc(connection.ended, wake)
+	// A new session starts its packet ids again. It must get no message while a successor could match that with the history.
+	if s.history.startConnection(); !s.history.isEmpty() {
+		if s.startSubscription = startSubscription; !connection.reply.SessionPresent {
+			s.history.deleteMessages()
+		}
+		return nil
+	}
+	s.startSubscription, _ = nil, startSubscription()
 	select {
 	case <-subscribed.Done():
 	case <-queue.firstMessage:
@@ -177,6 +205,7 @@ func (s *mqttSource) subscribe(connection *mqttConnection, storedTopics []string
 func (s *mqttSource) close() {
 	if s.connection != nil {
 		s.queue.discardMessages()
+		s.acknowledger.timer.Stop()
 	}
 	s.connection.close()
 	s.connection = nil

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/eclipse/paho.golang/packets"
 	"github.com/eclipse/paho.golang/paho"
 	"github.com/stretchr/testify/require"
 
@@ -26,6 +25,7 @@ func (f *fixture) startMQTTSource(url, topics string) {
 func (f *fixture) awaitSubscription() {
 	source := f.backend.(*sourceBackend).source.(*mqttSource)
 	_ = f.pollUntil(func(error) bool {
+		f.runCallbacks()
 		return source.connection != nil && source.subscribed.Err() != nil && fmt.Sprint(source.storedSession) == fmt.Sprint(source.session)
 	})
 }
@@ -64,7 +64,6 @@ func TestMQTTSourceDropsWhatItHasCommittedButNotAcknowledged(t *testing.T) {
 	publisher.Publish("t", "same")
 	f.requireOutputs("t=same")
 	f.runCallbacks()
-	time.Sleep(reuseDelay)
 	publisher.Publish("t", "same", "same")
 	f.requireOutputs("t=same", "t=same")
 	for round := range 3 { // The last round exceeds the history.
@@ -78,38 +77,6 @@ func TestMQTTSourceDropsWhatItHasCommittedButNotAcknowledged(t *testing.T) {
 	}
 	names, _ := f.entries.ListNames("")
 	require.NotContains(t, names, formatHistoryName(0))
-}
-
-func TestHistoryKeepsEqualMessagesOfABrokerThatReusesPacketIDs(t *testing.T) {
-	t.Parallel()
-	startTime := time.Now()
-	newMessage := func(id uint16, isRepeated bool, arrivalDelay time.Duration) receivedMessage {
-		packet := &packets.Publish{PacketID: id, QoS: 1, Duplicate: isRepeated, Topic: "door", Payload: []byte("open"), Properties: &packets.Properties{}}
-		return receivedMessage{paho.PublishFromPacketPublish(packet), startTime.Add(arrivalDelay)}
-	}
-	for name, test := range map[string]struct {
-		laterIDs    []uint16
-		delay       time.Duration
-		isDuplicate bool
-	}{
-		"no later message": {}, "a burst": {laterIDs: []uint16{2, 3}}, "a reused id": {laterIDs: []uint16{1, 2}, delay: time.Minute},
-		"new ids": {laterIDs: []uint16{2}, delay: time.Minute, isDuplicate: true},
-	} {
-		var history, successor packetHistory
-		history.restore(nil)
-		history.addMessage(newMessage(1, false, 0))
-		history.noteAcknowledgement(startTime)
-		for _, id := range test.laterIDs {
-			require.True(t, history.addMessage(newMessage(id, false, test.delay)), name)
-		}
-		entries := map[string][]byte{}
-		history.finishStep(entries)
-		successor.restore(entries)
-		successor.startConnection(true)
-		require.Equal(t, !test.isDuplicate, successor.addMessage(newMessage(1, true, time.Hour)), name)
-		history.startConnection(false)
-		require.True(t, history.addMessage(newMessage(1, true, time.Hour)), name)
-	}
 }
 
 func TestMQTTSourceFollowsItsBrokerAndItsTopics(t *testing.T) {
@@ -139,6 +106,8 @@ func TestMQTTSourceReportsALostSession(t *testing.T) {
 	broker, f := servers.StartMosquitto(t, "persistence false"), newFixture(t)
 	f.startBackend(`source: {mqtt: {url: %q, topics: ["{node}/#"], client_id: camera}}, placement: per_node, %s`, broker.URL, mqttSecrets)
 	f.awaitSubscription()
+	broker.Connect().Publish("drone7/position", "1")
+	f.requireOutputs("drone7/position=1")
 	broker.Stop()
 	f.requirePollError("")
 	broker.Start()
