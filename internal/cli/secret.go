@@ -1,12 +1,15 @@
 package cli
 
 import (
+	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"os"
 	"time"
+	"unicode/utf8"
 
 	"github.com/jedib0t/go-pretty/v6/table"
 	"github.com/spf13/cobra"
@@ -65,24 +68,47 @@ func newSetSecretCommand(connector *connector) *cobra.Command {
 }
 
 func readSecretValue(command *cobra.Command, name string) ([]byte, error) {
-	input := command.InOrStdin()
-	if file, isFile := input.(*os.File); isFile && term.IsTerminal(int(file.Fd())) {
-		state, err := term.MakeRaw(int(file.Fd()))
-		if err != nil {
-			return nil, err
-		}
-		defer func() { _ = term.Restore(int(file.Fd()), state) }()
-		line, err := term.NewTerminal(struct {
-			io.Reader
-			io.Writer
-		}{interruptibleStream{ctx: command.Context(), input: input}, command.ErrOrStderr()}, "").ReadPassword("Value of secret " + name + ": ")
-		if errors.Is(err, io.EOF) {
-			err = errors.New("no value was entered")
-		}
-		return []byte(line), err
-	}
 	// Beyond a final line break, one more byte shows that the value is too large.
-	return io.ReadAll(io.LimitReader(interruptibleStream{ctx: command.Context(), input: input}, int64(spec.MaxSecretBytes+len("\r\n")+1)))
+	const maxInputBytes = spec.MaxSecretBytes + len("\r\n") + 1
+	input := interruptibleStream{ctx: command.Context(), input: command.InOrStdin()}
+	file, isFile := input.input.(*os.File)
+	if !isFile || !term.IsTerminal(int(file.Fd())) {
+		return io.ReadAll(io.LimitReader(input, int64(maxInputBytes)))
+	}
+	state, err := term.MakeRaw(int(file.Fd()))
+	if err != nil {
+		return nil, err
+	}
+	defer command.PrintErrln()
+	defer func() { _ = term.Restore(int(file.Fd()), state) }()
+	command.PrintErrf("Value of secret %s: ", name)
+	return readTypedLine(input)
+}
+
+// readTypedLine reads from a terminal in raw mode. The line editors of the kernel and of package term would truncate a long value,
+// and accept the first line of a pasted key as all of it.
+func readTypedLine(terminal io.Reader) ([]byte, error) {
+	var line []byte
+	const interruptKey, endOfFileKey, eraseLineKey, deleteKey = 0x03, 0x04, 0x15, 0x7f
+	for reader := bufio.NewReaderSize(terminal, spec.MaxSecretBytes); ; {
+		switch character, err := reader.ReadByte(); {
+		case err != nil || character == interruptKey || character == endOfFileKey:
+			return nil, cmp.Or(err, errors.New("no value was entered"))
+		case character == '\r' || character == '\n':
+			rest, _ := reader.Peek(reader.Buffered())
+			if len(bytes.Trim(rest, "\r\n")) > 0 || bytes.ContainsFunc(line, func(r rune) bool { return r < ' ' && r != '\t' }) {
+				return nil, errors.New("the value has several lines or a control character; redirect standard input from a file")
+			}
+			return line, nil
+		case character == deleteKey || character == '\b':
+			_, size := utf8.DecodeLastRune(line)
+			line = line[:len(line)-size]
+		case character == eraseLineKey:
+			line = nil
+		default:
+			line = append(line, character)
+		}
+	}
 }
 
 func listSecrets(ctx context.Context, in *invocation) error {

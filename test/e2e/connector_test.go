@@ -262,3 +262,14 @@ func TestHTTPAndMQTTSinksRepeatAMessageOnlyWithItsID(t *testing.T) {
 		require.Len(t, isUsed, messageCount)
 	}
 }
+
+func TestDirectorySourceInTheDataDirectoryIsRefusedWithItsLine(t *testing.T) {
+	t.Parallel()
+	const file = "name: camera\nstages:\n- name: frames\n  source:\n    directory:\n      path: %q"
+	c := startCluster(t, 3)
+	dataDirectory := strings.ReplaceAll(c.nodes[0].DataDirectory, c.nodes[0].Name, "{node}")
+	refused := fmt.Sprintf(file, dataDirectory+"/incoming")
+	c.requireFailure("INVALID_SPEC: line 6: .*data directory", refused, "pipeline", "submit", "-")
+	c.runCommand(fmt.Sprintf(file, dataDirectory+"-camera"), "pipeline", "submit", "-")
+	c.requireFailure("INVALID_SPEC: line 6: .*data directory", refused, "pipeline", "update", "-")
+}

@@ -99,6 +99,8 @@ func (s *surveyFixture) fly(injectFaults func(round int)) (rows []string, yieldM
 		return findTask(s.listTasks("survey"), "positions").OutputCount > 0
 	})
 	s.expectedCounts = nil
+	s.writeFile("camera/node6/no-fix.jpg", string(drawFrame(s.t, 1))) // Its position must not stop the map.
+	s.publisher.Publish("fleet/node6/position", `{"frame": "no-fix.jpg", "east_m": NaN, "north_m": 0}`)
 	s.captureFrames(0)
 	s.waitForRows()
 	for round := 1; round < surveyRoundCount; round++ {

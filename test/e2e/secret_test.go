@@ -156,3 +156,19 @@ func (c *cluster) countFilesWith(text string) (count int) {
 	}))
 	return count
 }
+
+func TestRetryDoesNotRevealTheStartOfALongSecret(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	programPath := c.writeFile("database.py", `
+import os, furrow
+@furrow.stateless
+def store(context, message):
+    raise furrow.Retry("refused " + os.environ["PGPASSWORD"])
+store.run()`)
+	c.runCommand(secretMarker+strings.Repeat("x", 3000), "secret", "set", "database")
+	c.runCommand(fmt.Sprintf(secretPipeline, programPath, "database"), "pipeline", "submit", "-")
+	_, _ = c.tryCommand("row\n", "publish", "survey", "--timeout", "2s") // The message is never acknowledged.
+	c.waitUntil("the task waits", func() bool { return findTask(c.listTasks("survey"), "database").State == "waiting" })
+	require.Contains(t, findTask(c.listTasks("survey"), "database").Reason, "refused [secret]")
+}

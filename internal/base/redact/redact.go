@@ -57,6 +57,9 @@ func listForms(value string) []string {
 	}
 	query := url.QueryEscape(value)
 	forms = append(forms, value, query, strings.ReplaceAll(query, "+", "%20"), url.PathEscape(value), url.User(value).String())
+	if fields := strings.Fields(value); len(fields) == 2 && len(fields[1]) >= minLineBytes { // As in "Bearer TOKEN".
+		forms = append(forms, fields[1])
+	}
 	for line := range strings.Lines(value) {
 		if line = strings.TrimSpace(line); len(line) >= minLineBytes {
 			forms = append(forms, line)

@@ -30,6 +30,11 @@ func TestCommonEncodingsAreRedacted(t *testing.T) {
 	require.ErrorIs(t, err, fs.ErrClosed)
 }
 
+func TestCredentialsOfAnAuthorizationHeaderAreRedactedWithoutItsScheme(t *testing.T) {
+	redactor := New(task.NewSecrets(map[string]string{"HTTP_AUTHORIZATION": "Bearer 7c1f0a9e55"}))
+	require.Equal(t, "the Bearer token [secret] has expired", redactor.RedactText("the Bearer token 7c1f0a9e55 has expired"))
+}
+
 func TestStreamIsRedactedHoweverItIsDivided(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		values := map[string]string{"A": rapid.StringMatching("[xy]{1,5}").Draw(t, "A"), "B": rapid.StringMatching("[xy]{1,5}").Draw(t, "B")}

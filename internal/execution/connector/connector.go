@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -33,6 +34,18 @@ type Config struct {
 	// PrivateDirectories, with everything below them, and PrivateFile, with its siblings, are out of a directory source's reach.
 	PrivateDirectories []string
 	PrivateFile        string
+}
+
+// IsPrivatePath reports whether a directory source could never read path on this node. It needs no such directory, so that the node
+// that receives a submission can answer for others with the same layout. directoryTree enforces the rule.
+func (c Config) IsPrivatePath(path string) bool {
+	path = filepath.Clean(strings.ReplaceAll(path, spec.NodePlaceholder, c.NodeName))
+	isAncestor := func(directory string) bool {
+		absolute, _ := filepath.Abs(directory)
+		return strings.HasPrefix(path+"/", absolute+"/")
+	}
+	credentials, _ := filepath.Abs(c.PrivateFile)
+	return slices.ContainsFunc(c.PrivateDirectories, isAncestor) || c.PrivateFile != "" && path == filepath.Dir(credentials)
 }
 
 // NewFactory returns a factory that runs the stages with a source or a sink, and passes the others to next.

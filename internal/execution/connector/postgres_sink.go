@@ -21,7 +21,14 @@ const requireDurableCommits = "SELECT set_config('synchronous_commit', 'on', fal
 // view, a limit of size or depth, a trigger's exception, and a value for a generated column.
 var refusalCodes = []string{"22", "23", "44", "54", "P0", "428C9"}
 
-const uniqueViolationCode = "23505"
+// ambiguousCodes are those with which types such as tsquery and geometry refuse a value, but which a faulty trigger or server causes too.
+var ambiguousCodes = []string{"42601", "XX000"}
+
+const (
+	uniqueViolationCode = "23505"
+	// sequenceLimitCode is among refusalCodes, but would apply to every later row.
+	sequenceLimitCode = "2200H"
+)
 
 // postgresSink stores the id of each message in a unique column, and lets the server skip a row whose id it has. So it
 // needs no position and no fencing: any instance may repeat any message at any time.
@@ -95,7 +102,8 @@ func (s *postgresSink) writeMessages(messages []task.Message, report reportFunc)
 
 // insertRows halves rows that the server refuses, until it has found those that cause that.
 func (s *postgresSink) insertRows(table *postgresTable, rows []postgresRow, report reportFunc) (err error) {
-	if statement, parameter := table.formatInsert(rows); statement != "" {
+	statement, conversion, parameter := table.formatInsert(rows)
+	if statement != "" {
 		_, err = s.execute(statement, parameter)
 		// A former owner may have inserted the same row at the same time, and another unique index has noticed that first.
 		if len(rows) == 1 && hasErrorCode(err, uniqueViolationCode) {
@@ -108,7 +116,7 @@ func (s *postgresSink) insertRows(table *postgresTable, rows []postgresRow, repo
 			err = report(rows[index].refusal)
 		}
 		return err
-	case !hasErrorCode(err, refusalCodes...):
+	case !s.isRefusal(err, conversion, parameter):
 		return fmt.Errorf("insert into %s: %w", table.name, err)
 	case len(rows) == 1:
 		return report(err)
@@ -117,6 +125,15 @@ func (s *postgresSink) insertRows(table *postgresTable, rows []postgresRow, repo
 		return err
 	}
 	return s.insertRows(table, rows[len(rows)/2:], report)
+}
+
+// isRefusal reports whether one of the rows in parameter has caused err.
+func (s *postgresSink) isRefusal(err error, conversion string, parameter []byte) bool {
+	if hasErrorCode(err, ambiguousCodes...) {
+		_, err = s.execute(conversion, parameter)
+		return hasErrorCode(err, ambiguousCodes...)
+	}
+	return hasErrorCode(err, refusalCodes...) && !hasErrorCode(err, sequenceLimitCode)
 }
 
 func hasErrorCode(err error, prefixes ...string) bool {

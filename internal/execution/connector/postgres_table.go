@@ -15,13 +15,15 @@ import (
 )
 
 // readColumns finds the table $1, or else the table $3 in the schema $2. The server quotes all names that it returns for use
-// in statements. A column can hold ids if it is long enough, and can be the arbiter of ON CONFLICT by itself.
+// in statements. A column can hold ids if it is long enough, and can be the arbiter of ON CONFLICT by itself. A domain has the output
+// function of its base type.
 const readColumns = `
 SELECT a.attrelid::regclass::text, a.attname, quote_ident(a.attname), format_type(a.atttypid, a.atttypmod),
 	a.atthasdef OR a.attidentity <> '' OR t.typdefault IS NOT NULL,
 	t.typcategory = 'S' AND t.typlen < 0 AND a.atttypmod NOT BETWEEN 0 AND 258 AND EXISTS (
 		SELECT FROM pg_catalog.pg_index i WHERE i.indrelid = a.attrelid AND i.indisunique AND i.indisvalid AND i.indimmediate
-			AND i.indpred IS NULL AND i.indnkeyatts = 1 AND i.indkey[0] = a.attnum)
+			AND i.indpred IS NULL AND i.indnkeyatts = 1 AND i.indkey[0] = a.attnum),
+	t.typoutput = 'pg_catalog.byteaout'::regproc, t.typoutput IN ('pg_catalog.json_out'::regproc, 'pg_catalog.jsonb_out'::regproc)
 FROM pg_catalog.pg_attribute a JOIN pg_catalog.pg_type t ON t.oid = a.atttypid
 WHERE a.attnum > 0 AND NOT a.attisdropped
 	AND a.attrelid = coalesce(to_regclass(quote_ident($1)), to_regclass(quote_ident($2) || '.' || quote_ident($3)))
@@ -30,6 +32,9 @@ ORDER BY a.attnum`
 type postgresColumn struct {
 	quotedName, typeName   string
 	hasDefault, canHoldIDs bool
+	isBinary               bool
+	// isJSONText marks a key or payload column of a JSON type. It gets text, because the JSON value null would become NULL.
+	isJSONText bool
 }
 
 // postgresTable turns messages into rows. No text of a pipeline file or a message becomes part of a statement.
@@ -63,8 +68,10 @@ func (s *postgresSink) readTable() (*postgresTable, error) {
 	table := &postgresTable{settings: settings, name: string(rows[0][0]), columnIndexes: map[string]int{}}
 	for index, row := range rows {
 		table.columnIndexes[string(row[1])] = index
-		table.columns = append(table.columns,
-			postgresColumn{quotedName: string(row[2]), typeName: string(row[3]), hasDefault: string(row[4]) == "t", canHoldIDs: string(row[5]) == "t"})
+		table.columns = append(table.columns, postgresColumn{
+			quotedName: string(row[2]), typeName: string(row[3]), hasDefault: string(row[4]) == "t", canHoldIDs: string(row[5]) == "t",
+			isBinary: string(row[6]) == "t", isJSONText: string(row[7]) == "t" && slices.Contains([]string{settings.KeyColumn, settings.PayloadColumn}, string(row[1])),
+		})
 	}
 	if index, found := table.columnIndexes[settings.IdColumn]; !found || !table.columns[index].canHoldIDs {
 		return nil, fmt.Errorf("table %s needs a unique text column %q, which prevents duplicates; add it with ALTER TABLE %[1]s ADD %[2]q text UNIQUE", table.name, settings.IdColumn)
@@ -103,17 +110,15 @@ func appendJSONString(encoded []byte, text string) []byte {
 func (t *postgresTable) addValue(row *postgresRow, column string, value []byte) error {
 	index := t.columnIndexes[column]
 	row.isSet[index], row.object = true, append(appendJSONString(append(row.object, ','), column), ':')
-	switch typeName := t.columns[index].typeName; {
-	case typeName == "bytea":
+	switch {
+	case t.columns[index].isBinary:
 		row.object = append(hex.AppendEncode(append(row.object, `"\\x`...), value), '"')
 	case !utf8.Valid(value):
 		return fmt.Errorf("the value for column %q is not UTF-8, and the column is no bytea", column)
-	case typeName != "json" && typeName != "jsonb":
-		row.object = appendJSONString(row.object, string(value))
-	case json.Valid(value):
-		row.object = append(row.object, value...)
-	default:
+	case t.columns[index].isJSONText && !json.Valid(value):
 		return fmt.Errorf("the value for column %q is not JSON", column)
+	default:
+		row.object = appendJSONString(row.object, string(value))
 	}
 	return nil
 }
@@ -154,22 +159,29 @@ func (t *postgresTable) canShareStatement(first, second postgresRow) bool {
 	return true
 }
 
-// formatInsert returns the statement for the rows without a refusal, and its parameter. It is empty if there are none.
-func (t *postgresTable) formatInsert(rows []postgresRow) (statement string, parameter []byte) {
+// formatInsert returns the statement for the rows without a refusal, the part of it that converts their values, and the parameter
+// of both. They are empty if there are no such rows.
+func (t *postgresTable) formatInsert(rows []postgresRow) (statement, conversion string, parameter []byte) {
 	rows = slices.DeleteFunc(slices.Clone(rows), func(row postgresRow) bool { return row.refusal != nil })
 	if len(rows) == 0 {
-		return "", nil
+		return "", "", nil
 	}
 	for _, row := range rows {
 		parameter = append(append(parameter, ','), row.object...)
 	}
 	parameter[0] = '['
-	var names, definitions []string
+	var names, values, definitions []string
 	for index, column := range t.columns {
 		if slices.ContainsFunc(rows, func(row postgresRow) bool { return row.isSet[index] }) {
-			names, definitions = append(names, column.quotedName), append(definitions, column.quotedName+" "+column.typeName)
+			value, typeName := column.quotedName, column.typeName
+			if column.isJSONText {
+				value, typeName = value+"::"+typeName, "text"
+			}
+			names, values, definitions = append(names, column.quotedName), append(values, value), append(definitions, column.quotedName+" "+typeName)
 		}
 	}
-	return fmt.Sprintf("INSERT INTO %s (%s) SELECT * FROM pg_catalog.json_to_recordset($1) AS message (%s) ON CONFLICT (%s) DO NOTHING",
-		t.name, strings.Join(names, ", "), strings.Join(definitions, ", "), t.columns[t.columnIndexes[t.settings.IdColumn]].quotedName), append(parameter, ']')
+	conversion = fmt.Sprintf("SELECT %s FROM pg_catalog.json_to_recordset($1) AS message (%s)", strings.Join(values, ", "), strings.Join(definitions, ", "))
+	statement = fmt.Sprintf("INSERT INTO %s (%s) %s ON CONFLICT (%s) DO NOTHING",
+		t.name, strings.Join(names, ", "), conversion, t.columns[t.columnIndexes[t.settings.IdColumn]].quotedName)
+	return statement, conversion, append(parameter, ']')
 }

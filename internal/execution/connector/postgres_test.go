@@ -26,6 +26,7 @@ func TestPostgresSink(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *servers.Postgres){
 		"fields become columns": testColumns, "refusals": testRefusals, "concurrent owners": testConcurrentOwners, "names stay data": testOddNames,
 		"whole payloads": testPayloadColumn, "unsuitable table": testUnsuitableTable, "stop": testStopAtRefusal, "tls": testPostgresTLS,
+		"domains": testPayloadDomains, "syntax of a value": testSyntaxErrorInValue, "exhausted sequence": testExhaustedSequence,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, server) })
 	}
@@ -110,6 +111,33 @@ func testPayloadColumn(t *testing.T, server *servers.Postgres) {
 		require.Equal(t, expected, server.Execute("SELECT body FROM raw_"+columnType+" ORDER BY message_id"))
 		require.Len(t, f.deadLetters, 3-len(expected))
 	}
+}
+
+func testPayloadDomains(t *testing.T, server *servers.Postgres) {
+	payloads := []string{`{"a": 1}`, `"a\\b"`, "null"}
+	for baseType, expression := range map[string]string{"bytea": "convert_from(body, 'UTF8')", "json": "body", "jsonb": "body"} {
+		server.Execute(fmt.Sprintf(`CREATE DOMAIN inner_%s AS %[1]s; CREATE DOMAIN outer_%[1]s AS inner_%[1]s;
+			CREATE TABLE domain_%[1]s (message_id text PRIMARY KEY, body outer_%[1]s NOT NULL)`, baseType))
+		startPostgresSink(t, server.URL, "domain_"+baseType, "payload_column: body").requireWrite(newMessages("m", payloads...))
+		require.Equal(t, payloads, server.Execute(fmt.Sprintf("SELECT %s FROM domain_%s ORDER BY message_id", expression, baseType)), baseType)
+	}
+}
+
+func testSyntaxErrorInValue(t *testing.T, server *servers.Postgres) {
+	server.Execute("CREATE TABLE searches (message_id text PRIMARY KEY, query tsquery)")
+	f := startPostgresSink(t, server.URL, "searches", "")
+	f.requireWrite(newMessages("m", `{"query": "a"}`, `{"query": "a &"}`, `{"query": "b"}`))
+	require.Equal(t, []string{`={"query": "a &"}`}, f.deadLetters)
+	require.Equal(t, []string{"2"}, server.Execute("SELECT count(*) FROM searches"))
+
+	server.Execute(`CREATE FUNCTION run_invalid() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN EXECUTE ''invalid''; END';
+		CREATE TRIGGER run_invalid BEFORE INSERT ON searches FOR EACH ROW EXECUTE FUNCTION run_invalid()`)
+	f.requireWait("42601", newMessages("n", `{"query": "c"}`))
+}
+
+func testExhaustedSequence(t *testing.T, server *servers.Postgres) {
+	server.Execute("CREATE TABLE numbered (message_id text PRIMARY KEY, number smallserial); SELECT setval('numbered_number_seq', 32767)")
+	startPostgresSink(t, server.URL, "numbered", "").requireWait("reached maximum value", newMessages("m", "{}"))
 }
 
 func testUnsuitableTable(t *testing.T, server *servers.Postgres) {

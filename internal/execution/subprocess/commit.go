@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"furrow.example/furrow/internal/base/redact"
 	"furrow.example/furrow/task"
 )
 
@@ -71,7 +72,7 @@ func (s *server) sendRetry(err error) error {
 	s.stepCount++
 	reply.writeUint64(s.stepCount)
 	reply.writeUint64(uint64(max(0, retry.Delay)))
-	text := err.Error()
+	text := redact.New(readSecrets()).RedactText(err.Error()) // The node would not recognize a truncated secret.
 	reply.writeString(strings.ToValidUTF8(text[:min(len(text), maxRetryTextBytes)], "?"))
 	return writeFrame(s.socket, frameRetry, reply)
 }

@@ -19,8 +19,8 @@ type File struct {
 	// Pipeline is normalized. It lacks the hashes of LocalArtifacts.
 	Pipeline       *furrowv1.PipelineSpec
 	LocalArtifacts []LocalArtifact
-	// SecretReferences locates the secrets of Pipeline. See LocateError.
-	SecretReferences []SecretReference
+	// causeLines has the line of each error that only a node can find. See LocateError.
+	causeLines map[string]int
 }
 
 // Parse reads a pipeline file. Its errors are INVALID_SPEC or TOO_LARGE, and name the line and the cause.
@@ -35,7 +35,7 @@ func Parse(source []byte) (*File, error) {
 
 	reader := &nodeReader{}
 	top := reader.readFields(root, "the pipeline", "name", "stages")
-	file := &File{Pipeline: &furrowv1.PipelineSpec{Name: top.getText("name")}}
+	file := &File{Pipeline: &furrowv1.PipelineSpec{Name: top.getText("name")}, causeLines: map[string]int{}}
 	var stages []fields
 	stageNodes := top.getList("stages")
 	if found := checkStageCount(len(stageNodes)); found != nil {
@@ -56,6 +56,11 @@ func Parse(source []byte) (*File, error) {
 			location = stages[found.stageIndex]
 		}
 		return nil, errcode.New(found.code, "line %d: %s", location.getLine(found.key), found.cause)
+	}
+	for index, stage := range file.Pipeline.Stages {
+		if stage.GetSource().GetDirectory() != nil {
+			file.causeLines[describePrivatePath(stage)] = stages[index].getLine(connectorKeyPrefix + "path")
+		}
 	}
 	for _, artifact := range file.LocalArtifacts {
 		artifact.SetHash("")

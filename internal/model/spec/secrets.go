@@ -24,12 +24,6 @@ const (
 
 var secretKeyPattern = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_]*$`)
 
-// SecretReference is one entry of the secrets of a stage in a pipeline file.
-type SecretReference struct {
-	Line        int
-	Stage, Name string
-}
-
 func (f *File) addSecrets(stage fields, parsed *furrowv1.StageSpec) {
 	mapping := stage.reader.readMapping(stage.values["secrets"], "secrets")
 	for _, key := range slices.Sorted(maps.Keys(mapping)) {
@@ -38,7 +32,7 @@ func (f *File) addSecrets(stage fields, parsed *furrowv1.StageSpec) {
 		}
 		value := mapping[key]
 		parsed.Secrets[key] = stage.reader.readText(&value, "each value in secrets")
-		f.SecretReferences = append(f.SecretReferences, SecretReference{Line: value.Line, Stage: parsed.Name, Name: parsed.Secrets[key]})
+		f.causeLines[describeMissingSecret(parsed.Name, parsed.Secrets[key])] = value.Line
 	}
 }
 
@@ -101,17 +95,4 @@ func CheckSecretsExist(pipeline *furrowv1.PipelineSpec, exists func(name string)
 
 func describeMissingSecret(stageName, name string) string {
 	return fmt.Sprintf("stage %q: secret %q does not exist; create it with `furrow secret set %[2]s`", stageName, name)
-}
-
-// LocateError adds the line to an error of CheckSecretsExist for the pipeline of f. It returns any other error unchanged.
-func (f *File) LocateError(err error) error {
-	if errcode.Of(err) != errcode.InvalidSpec {
-		return err
-	}
-	for _, reference := range f.SecretReferences {
-		if cause := describeMissingSecret(reference.Stage, reference.Name); strings.HasSuffix(err.Error(), cause) {
-			return errcode.New(errcode.InvalidSpec, "line %d: %s", reference.Line, cause)
-		}
-	}
-	return err
 }

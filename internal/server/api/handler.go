@@ -39,6 +39,8 @@ type Config struct {
 	Metrics     http.Handler
 	// IsRevoked reports whether peers refuse this node. Its own view may never learn of the revocation.
 	IsRevoked func() bool
+	// IsPrivatePath reports whether the path of a directory source has files of this node.
+	IsPrivatePath func(path string) bool
 }
 
 // server implements the handler of each service of package furrowv1connect.
@@ -46,8 +48,9 @@ type server struct {
 	loop   *eventloop.Loop
 	node   *node.Node
 	logger *slog.Logger
-	// isRevoked is Config.IsRevoked.
-	isRevoked func() bool
+	// isRevoked and isPrivatePath are those of Config.
+	isRevoked     func() bool
+	isPrivatePath func(path string) bool
 
 	routePusher    routePusher
 	pipelineReads  pipelineReads
@@ -58,7 +61,10 @@ type server struct {
 // NewHandler returns the handler of the API, gRPC reflection, /metrics, /healthz and the dashboard. Only /healthz
 // and the dashboard's static files need no token.
 func NewHandler(config Config) http.Handler {
-	s := &server{loop: config.Loop, node: config.Node, logger: config.Logger, isRevoked: config.IsRevoked, routePusher: routePusher{}, pipelineReads: pipelineReads{}}
+	s := &server{
+		loop: config.Loop, node: config.Node, logger: config.Logger, isRevoked: config.IsRevoked, isPrivatePath: config.IsPrivatePath,
+		routePusher: routePusher{}, pipelineReads: pipelineReads{},
+	}
 	s.loop.Post(func() {
 		s.node.Control.Watch(s.routePusher.handleControlChange)
 		s.node.Detector.Watch(s.routePusher.handleHealthChange)

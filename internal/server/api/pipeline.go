@@ -39,6 +39,9 @@ func (s *server) SubmitPipeline(
 	if err := s.checkFootprint(ctx, definition); err != nil {
 		return nil, err
 	}
+	if err := spec.CheckSourcePaths(definition, s.isPrivatePath); err != nil {
+		return nil, spec.LocateErrorInSource(err, request.Msg.GetYaml())
+	}
 	if err := s.checkSecrets(ctx, definition, request.Msg.GetYaml()); err != nil {
 		return respondToMutation[furrowv1.Pipeline](nil, err)
 	}

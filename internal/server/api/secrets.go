@@ -136,9 +136,5 @@ func (s *server) checkSecrets(ctx context.Context, definition *furrowv1.Pipeline
 	if err := s.syncRecord(ctx, recordKey{isSecrets: true}); err != nil {
 		return err
 	}
-	missing := checkView()
-	if file, err := spec.Parse([]byte(source)); err == nil {
-		return file.LocateError(missing)
-	}
-	return missing
+	return spec.LocateErrorInSource(checkView(), source)
 }

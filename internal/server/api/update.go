@@ -87,6 +87,9 @@ func (s *server) prepareUpdate(
 	if err := s.checkFootprint(ctx, definition); err != nil {
 		return err
 	}
+	if err := spec.CheckSourcePaths(definition, s.isPrivatePath); err != nil {
+		return spec.LocateErrorInSource(err, request.GetYaml())
+	}
 	if err := s.checkSecrets(ctx, definition, request.GetYaml()); err != nil {
 		return err
 	}

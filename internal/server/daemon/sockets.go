@@ -70,7 +70,7 @@ func (d *Daemon) startAPI() error {
 	logger := d.config.Logger
 	handler := api.NewHandler(api.Config{
 		Loop: d.Loop, Node: d.Node, Credentials: d.credentials, Logger: logger, IsRevoked: d.Transport.IsRevoked,
-		Metrics: metrics.NewHandler(d.Loop, d.Node, d.Store, d.Transport),
+		Metrics: metrics.NewHandler(d.Loop, d.Node, d.Store, d.Transport), IsPrivatePath: d.newConnectorConfig().IsPrivatePath,
 	})
 	quicLimiter := &connlimit.Limiter{MaxCount: maxUnauthenticatedQUICCount, Timeout: authenticationTimeout}
 	udpServer, err := radioquic.ServeHTTP3(d.sockets.apiUDP, d.credentials.APIServerTLS(), handler, &radioquic.ServerOptions{

@@ -21,6 +21,7 @@ from furrow._checksum import describe_runtime
 from furrow._context import Config, Effects, Message, Record, Retry, Step
 from furrow._instance import Definition, Instance
 from furrow._keyed import VALUE_NAME
+from furrow._secrets import redact_text
 
 _START_VERSION = 1
 _UNNUMBERED_VERSION = 2
@@ -277,7 +278,8 @@ class _Server:
         self._later_steps.clear()
         self._step_count += 1
         delay_ns = round(min(max(0, retry.delay_seconds), _MAX_RETRY_DELAY_SECONDS) * 1e9)
-        text = (str(retry) or str(retry.__context__ or "the handler has requested a retry"))[:_MAX_RETRY_TEXT_LENGTH]
+        text = str(retry) or str(retry.__context__ or "the handler has requested a retry")
+        text = redact_text(text)[:_MAX_RETRY_TEXT_LENGTH]  # The node would not recognize a truncated secret.
         encoded = text.encode("utf-8", "replace")
         self.write_frame(b"w", _RETRY_PREFIX.pack(self._step_count, delay_ns), _UINT32.pack(len(encoded)), encoded)
 
