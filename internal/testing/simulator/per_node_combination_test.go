@@ -15,6 +15,7 @@ import (
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/spool"
 	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/platform/sim"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
@@ -128,4 +129,22 @@ func TestLocalConsumerOfDeadLettersRetainsNoResults(t *testing.T) {
 	s.World.RunFor(5 * time.Second)
 	require.Len(t, s.consumer.Results, 3)
 	require.Zero(t, s.Node("n9").Spool.GetUsage().UsedBytes)
+}
+
+func TestPerNodeTaskThatAwaitsAnUpdateEmitsNothingToARemovedStage(t *testing.T) {
+	t.Parallel()
+	s := startSurvey(t, framesStage+detectStage+archiveStage, 0)
+	s.World.Intercept = func(packet sim.Packet) bool { return packet.Service != platform.ServiceSecret || packet.To != "n9" }
+	name := "key"
+	for slices.Contains(s.Node("n1").Secrets.ListHolders(name), "n9") {
+		name += "x"
+	}
+	require.NoError(t, s.SetSecret(s.Node("n1"), name, "password"))
+	s.updateStages(strings.Replace(framesStage, "}\n", ", secrets: {KEY: "+name+"}}\n", 1) + strings.Replace(archiveStage, "[detect]", "[frames]", 1))
+	s.capture(3, 0)
+	s.World.RunFor(time.Second)
+	require.Empty(t, s.listSpools(spool.StateHeld))
+	require.Contains(t, s.getStatus("frames").Reason, `its reader "detect" was removed`)
+	s.World.Intercept = nil
+	s.requireResults(s.consumer, "1", "2", "3")
 }

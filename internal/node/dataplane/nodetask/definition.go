@@ -30,6 +30,16 @@ func isAdopted(definition *nodetaskpb.Definition, pipeline *controlstate.Pipelin
 	return definition.GetClusterRevision() == pipeline.Revision && proto.Equal(definition.Spec, extractSpec(pipeline, stageIndex, node))
 }
 
+// findRemovedReader returns a per-node reader of the stage in definition that the pipeline lacks, or "".
+func findRemovedReader(definition *nodetaskpb.Definition, pipeline *controlstate.Pipeline, stageIndex int) string {
+	for _, index := range spec.ListReaders(definition.Spec, stageIndex) {
+		if reader := definition.Spec.Stages[index]; spec.IsPerNode(reader) && !spec.IsPerNode(spec.GetStage(pipeline.Spec, reader.Name)) {
+			return reader.Name
+		}
+	}
+	return ""
+}
+
 // adoptRevision returns the definition that follows previous, which may be nil. The task may have missed any number of revisions.
 func adoptRevision(previous *nodetaskpb.Definition, pipeline *controlstate.Pipeline, stageIndex int, node string) *nodetaskpb.Definition {
 	next := &nodetaskpb.Definition{

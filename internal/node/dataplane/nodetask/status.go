@@ -44,11 +44,16 @@ func (t *task) describeCondition() taskstatus.Condition {
 		return taskstatus.NewCondition(taskstatus.Ended, t.feed.Refusal.Error())
 	}
 	condition := t.run.describeCondition()
-	if t.adoptionAlarm.IsPending() && condition.Reason == "" {
-		condition.Reason = fmt.Sprintf("it runs revision %d until the next can start: %s", t.definition.ClusterRevision,
-			cmp.Or(t.node.Artifacts.DescribeDownloads(t.findStage()), t.node.Secrets.ExplainMissingValue(t.findStage()), "this node lacks its artifacts"))
+	if t.removedReader != "" {
+		return taskstatus.NewCondition(taskstatus.Waiting, fmt.Sprintf("its reader %q was removed, and the next revision cannot start yet: %s", t.removedReader, t.explainAdoptionDelay()))
+	} else if t.adoptionAlarm.IsPending() && condition.Reason == "" {
+		condition.Reason = fmt.Sprintf("it runs revision %d until the next can start: %s", t.definition.ClusterRevision, t.explainAdoptionDelay())
 	}
 	return condition
+}
+
+func (t *task) explainAdoptionDelay() string {
+	return cmp.Or(t.node.Artifacts.DescribeDownloads(t.findStage()), t.node.Secrets.ExplainMissingValue(t.findStage()), "this node lacks its artifacts")
 }
 
 // explainStall returns why the task takes no input, or "".

@@ -29,6 +29,8 @@ type task struct {
 	definition    *nodetaskpb.Definition
 	run           *run
 	adoptionAlarm *platform.Alarm
+	// removedReader is a per-node reader that only definition still has, or "". The task waits, because its outputs would be held.
+	removedReader string
 }
 
 func newTask(node *Service, id ident.TaskID, pipelineName, stageName string) *task {
@@ -71,9 +73,10 @@ func (t *task) followView() {
 	stage := t.findStage()
 	isEligible := t.node.Node.MeetsConstraints(stage)
 	isViewOlder := !t.node.isMember && pipeline.Revision < t.definition.GetClusterRevision()
-	switch {
+	switch t.removedReader = ""; {
 	case !isEligible || isViewOlder || isAdopted(t.definition, pipeline, t.id.StageIndex(), t.node.env.Self.Name):
 	case t.definition != nil && (!t.node.Artifacts.HasArtifacts(stage) || t.node.Secrets.ExplainMissingValue(stage) != ""):
+		t.removedReader = findRemovedReader(t.definition, pipeline, t.id.StageIndex())
 		t.adoptionAlarm.Reset(adoptionPollInterval)
 	default:
 		t.setDefinition(adoptRevision(t.definition, pipeline, t.id.StageIndex(), t.node.env.Self.Name))
@@ -81,7 +84,7 @@ func (t *task) followView() {
 	t.feed.Refusal = t.findRefusal(stage, isEligible)
 	t.updateRun()
 	if t.run != nil {
-		t.run.updatePipeline(newPipeline(t.id, t.definition, pipeline.IsPaused))
+		t.run.updatePipeline(newPipeline(t.id, t.definition, pipeline.IsPaused || t.removedReader != ""))
 	}
 }
 
@@ -111,7 +114,7 @@ func (t *task) updateRun() {
 		t.endRun()
 	case t.run == nil:
 		pipeline, _ := t.findPipeline()
-		t.run = startRun(t, newPipeline(t.id, t.definition, pipeline.IsPaused))
+		t.run = startRun(t, newPipeline(t.id, t.definition, pipeline.IsPaused || t.removedReader != ""))
 	default:
 		t.run.ScheduleAdvance()
 	}
