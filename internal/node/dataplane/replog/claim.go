@@ -20,6 +20,8 @@ import (
 type claim struct {
 	// previous is the task's record at the claim, and expected the one after the assignment.
 	previous, expected *controlstate.Task
+	// suspects is the initial followerSelector.suspects.
+	suspects []string
 	// hasVerdict means that the owner counts as failed.
 	hasVerdict bool
 	// isLocal means that only a local decider has reached that verdict.
@@ -93,7 +95,11 @@ func (s *Service) startClaim(record, expected *controlstate.Task, suspect string
 		return nil
 	}
 	log := newLog(s, expected, ballot, nil)
-	log.claim, log.selector.suspect = &claim{previous: record, isRepeated: isRepeated, expiry: platform.NewAlarm(s.env.Clock, log.withdrawClaim)}, suspect
+	log.claim = &claim{previous: record, suspects: []string{suspect}, isRepeated: isRepeated, expiry: platform.NewAlarm(s.env.Clock, log.withdrawClaim)}
+	if record.Standby != s.env.Self.Name && record.Standby != expected.Standby {
+		log.claim.suspects = append(log.claim.suspects, record.Standby)
+	}
+	log.selector.suspects = log.claim.suspects
 	log.startFailover()
 	for _, name := range [...]string{expected.Standby, expected.SecondStandby} {
 		standby, found := s.control.State().Node(name)

@@ -243,7 +243,7 @@ func (l *Log) finishPublishing() {
 	if !l.isSegmentDurable() {
 		return
 	}
-	l.phase, l.isSalvaging, l.selector.suspect = phaseOpen, false, ""
+	l.phase, l.isSalvaging, l.selector.suspects = phaseOpen, false, nil
 	l.commitIndex = l.failover.adoptedIndex
 	l.logEvent("log opened")
 	l.requestAssignment()

@@ -289,10 +289,12 @@ func (l *Log) listSources(index uint64) (names []string) {
 	return names
 }
 
-// getSourceHealth counts a degraded node as suspected: it answers probes, but its entries may take seconds.
+// getSourceHealth counts a degraded node as suspected: it answers probes, but its entries may take seconds. So are
+// the suspects of a claim, until they answer.
 func (l *Log) getSourceHealth(name string) detector.Health {
 	health := l.detector.Health(name)
-	if health == detector.Alive && l.selector.isDegraded(name) {
+	isPassed := l.claim != nil && slices.Contains(l.claim.suspects, name) && l.peers.get(name).answerTime < l.failover.startTime
+	if health == detector.Alive && (isPassed || l.selector.isDegraded(name)) {
 		return detector.Suspected
 	}
 	return health

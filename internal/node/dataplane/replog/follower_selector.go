@@ -45,8 +45,9 @@ type followerSelector struct {
 	review reviewState
 	// deferralTime, if not zero, is since when a planned change has been waiting.
 	deferralTime time.Duration
-	// suspect is the previous owner until a claimant has opened the log. Only some nodes are told of its suspicion.
-	suspect string
+	// suspects are the nodes that a claimant has passed: the previous owner, and its standby unless that is this node. Only
+	// some nodes are told of their suspicion. It is empty once the log is open.
+	suspects []string
 }
 
 // isReviewDue reports whether choosePlannedFollowers should run.
@@ -269,7 +270,7 @@ func (s *followerSelector) prepareChange(current []*follower, candidate ident.Me
 // isDeprioritized reports whether the named node should become a follower only if no other can.
 func (s *followerSelector) isDeprioritized(name string) bool {
 	observed, oldest := s.peers.get(name), s.env.Clock.Now()-observationLifetime
-	return s.detector.Health(name) != detector.Alive || name == s.suspect || observed.needsPaddedProbe ||
+	return s.detector.Health(name) != detector.Alive || slices.Contains(s.suspects, name) || observed.needsPaddedProbe ||
 		observed.timeoutTime > max(oldest, observed.answerTime) ||
 		observed.usageTime > oldest && !s.disks.fitsCopy(observed.usage, flowcontrol.PurposeRepair)
 }

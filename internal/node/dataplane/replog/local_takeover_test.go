@@ -144,3 +144,18 @@ func TestSuccessorWithoutAReplicaGetsTheLastEntriesWithItsClaim(t *testing.T) {
 	second.commitEntries(1, 100)
 	second.requireComplete()
 }
+
+func TestSuccessorOfALostStandbyNeitherWritesToItNorReadsFromIt(t *testing.T) {
+	t.Parallel()
+	c, first, successor := startWithClaims(t)
+	first.commitEntries(200, 4<<10)
+	c.Host("n0").Crash() // No view shows these losses.
+	c.Host("n1").Crash()
+	c.interceptMessages(func(packet sim.Packet, message *replogpb.Message) bool {
+		require.False(t, packet.To == "n1" && (message.GetWrite() != nil || message.GetRead() != nil), "%T", message.Body)
+		return true
+	})
+	second := first.history.takeOverOn(successor, c.listOtherNodes(first.listReplicas()...)[1])
+	second.commitEntries(1, 100)
+	second.readAll()
+}

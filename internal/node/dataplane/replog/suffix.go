@@ -24,13 +24,10 @@ func (l *Log) requestSuffix() {
 		return
 	}
 	l.claim.hasRequestedSuffix = true
-	// The owner and the standby are silent, or another node would succeed.
-	position := slices.IndexFunc(replicas[1:], func(member ident.Member) bool {
-		return member.Name != l.claim.previous.Standby && l.detector.Health(member.Name) == detector.Alive
-	})
+	position := slices.IndexFunc(replicas[:], func(member ident.Member) bool { return l.getSourceHealth(member.Name) == detector.Alive })
 	if position >= 0 {
 		read := &replogpb.Read{EntryEpoch: latest.WriterEpoch(), IsSuffix: true, MaxBytes: uint32(flowcontrol.ScaleToLink(suffixBytes, l.service.measureLinkRate()))}
-		l.sendMessage(replicas[1+position].Name, platform.ClassUrgent, &replogpb.Message{Body: &replogpb.Message_Read{Read: read}})
+		l.sendMessage(replicas[position].Name, platform.ClassUrgent, &replogpb.Message{Body: &replogpb.Message_Read{Read: read}})
 	}
 }
 
