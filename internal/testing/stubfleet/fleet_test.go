@@ -10,8 +10,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/controlstate/controlstatepb"
 	"furrow.example/furrow/internal/node/controlplane/detector"
 	"furrow.example/furrow/internal/node/status/query/querypb"
+	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/testing/stubfleet"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
@@ -48,12 +51,32 @@ func collectGarbage() (heapBytes uint64) {
 	return statistics.HeapAlloc
 }
 
-// measurePeriod turns the collector off, so that the garbage of one node is not charged to another.
-func measurePeriod(fleet *stubfleet.Fleet, duration time.Duration) stubfleet.Result {
+// pauseCollector keeps the garbage of one node from being charged to another.
+func pauseCollector() (resume func()) {
 	collectGarbage()
-	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	defer debug.SetMemoryLimit(debug.SetMemoryLimit(12 << 30))
+	percent, limitBytes := debug.SetGCPercent(-1), debug.SetMemoryLimit(12<<30)
+	return func() {
+		debug.SetGCPercent(percent)
+		debug.SetMemoryLimit(limitBytes)
+	}
+}
+
+func measurePeriod(fleet *stubfleet.Fleet, duration time.Duration) stubfleet.Result {
+	defer pauseCollector()()
 	return fleet.Measure(duration)
+}
+
+// reportStateSize measures the heap of a copy of the control state.
+func reportStateSize(b *testing.B, state *controlstate.State) {
+	encoded := platform.Encode(state.Encode())
+	heapBytes := collectGarbage()
+	var snapshot controlstatepb.Snapshot
+	require.NoError(b, snapshot.UnmarshalVT(encoded))
+	copied, err := controlstate.DecodeState(&snapshot)
+	require.NoError(b, err)
+	snapshot.Reset()
+	b.ReportMetric(float64(collectGarbage()-heapBytes)/(1<<20), "state-MiB")
+	runtime.KeepAlive([]any{copied, encoded})
 }
 
 func reportCost(b *testing.B, role string, cost stubfleet.NodeCost) {
@@ -89,12 +112,11 @@ func reportStatusCost(b *testing.B, fleet *stubfleet.Fleet) {
 	b.ReportMetric(measurePeriod(fleet, 2*time.Second).Learner.LongestEvent.Seconds()*1000, "dashboard-longest-ms")
 }
 
-// reportCatchUps measures a node that joins, its heap with the records of its simulated disk, and its return after 30 s.
+// reportCatchUps measures a node that joins, and its return after 30 s.
 func reportCatchUps(b *testing.B, fleet *stubfleet.Fleet) {
-	heapBytes := collectGarbage()
+	defer pauseCollector()()
 	learner, join, err := fleet.JoinLearner("newcomer")
 	require.NoError(b, err)
-	b.ReportMetric(float64(collectGarbage()-heapBytes)/(1<<20), "node-heap-MiB")
 	rejoin, err := fleet.DisconnectLearner(learner, 30*time.Second)
 	require.NoError(b, err)
 	for phase, result := range map[string]stubfleet.CatchUp{"join": join, "return": rejoin} {
@@ -115,6 +137,7 @@ func BenchmarkFleet(b *testing.B) {
 				fleet.StartChurn()
 				fleet.World.RunFor(90 * time.Second) // With the catch-ups, the witness sets become as stale as they will stay.
 				reportCatchUps(b, fleet)
+				reportStateSize(b, fleet.Learner.Control.State())
 				fleet.SlowDown(*slowdown)
 				churn := measurePeriod(fleet, *duration)
 				reportCost(b, "voter", churn.Voter)

@@ -32,7 +32,7 @@ type State struct {
 	secrets         table[string, *Secret]
 	revokedTokens   table[string, struct{}]
 	pipelines       table[ident.PipelineID, *Pipeline]
-	pipelinesByName table[string, *Pipeline]
+	pipelinesByName map[string]*Pipeline
 	tasksByPipeline taskIndex[ident.PipelineID]
 	tasksByOwner    taskIndex[string]
 	tasksByStandby  taskIndex[string]
@@ -56,6 +56,7 @@ type State struct {
 // NewState returns the state of a node that knows no cluster.
 func NewState() *State {
 	return &State{
+		pipelinesByName:      map[string]*Pipeline{},
 		tasksByPipeline:      taskIndex[ident.PipelineID]{},
 		tasksByOwner:         taskIndex[string]{},
 		tasksByStandby:       taskIndex[string]{},
@@ -99,7 +100,10 @@ func (s *State) RevokedNames() []string { return slices.Clone(s.revokedNames.key
 func (s *State) Pipeline(id ident.PipelineID) (*Pipeline, bool) { return s.pipelines.get(id) }
 
 // PipelineByName returns the record of the named pipeline.
-func (s *State) PipelineByName(name string) (*Pipeline, bool) { return s.pipelinesByName.get(name) }
+func (s *State) PipelineByName(name string) (*Pipeline, bool) {
+	pipeline, found := s.pipelinesByName[name]
+	return pipeline, found
+}
 
 // Pipelines returns all pipeline records, sorted by id.
 func (s *State) Pipelines() []*Pipeline { return s.pipelines.listValues() }
@@ -175,7 +179,7 @@ func (s *State) storePipeline(pipeline Pipeline) {
 
 func (s *State) indexPipeline(pipeline *Pipeline) {
 	s.pipelines.put(pipeline.ID, pipeline)
-	s.pipelinesByName.put(pipeline.Spec.GetName(), pipeline)
+	s.pipelinesByName[pipeline.Spec.GetName()] = pipeline
 	s.change.Pipelines = append(s.change.Pipelines, pipeline.ID)
 }
 
@@ -184,7 +188,7 @@ func (s *State) deletePipeline(pipeline *Pipeline) {
 		s.deleteTask(task.ID)
 	}
 	s.pipelines.remove(pipeline.ID)
-	s.pipelinesByName.remove(pipeline.Spec.GetName())
+	delete(s.pipelinesByName, pipeline.Spec.GetName())
 	s.change.Pipelines = append(s.change.Pipelines, pipeline.ID)
 }
 
