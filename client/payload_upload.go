@@ -17,12 +17,15 @@ const (
 	rangeBytes       = 64 << 10
 )
 
-func (m Message) countPayloadBytes() int {
+func (m Message) measurePayload() int64 {
 	if m.Reader != nil {
-		return int(m.Reader.Size())
+		return m.Reader.Size()
 	}
-	return len(m.Payload)
+	return int64(len(m.Payload))
 }
+
+// countPayloadBytes requires a valid message.
+func (m Message) countPayloadBytes() int { return int(m.measurePayload()) }
 
 // readPayload returns a part of the payload, which the caller must not modify.
 func (m Message) readPayload(offset, end int) ([]byte, error) {
@@ -50,12 +53,9 @@ func (m Message) copyPayload(hash io.Writer) error {
 
 // prepareMessage validates message. It reads a small payload from its Reader, and returns the name of a large one.
 func prepareMessage(message *Message) (staged *furrowv1.StagedPayload, err error) {
-	size := int64(len(message.Payload))
-	if message.Reader != nil {
-		if size > 0 {
-			return nil, errcode.New(errcode.InvalidArgument, "the message has both Payload and Reader")
-		}
-		size = message.Reader.Size()
+	size := message.measurePayload()
+	if message.Reader != nil && len(message.Payload) > 0 {
+		return nil, errcode.New(errcode.InvalidArgument, "the message has both Payload and Reader")
 	}
 	if err := wire.ValidateMessage(message.Key, size); err != nil {
 		return nil, err

@@ -10,6 +10,7 @@ import (
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/server/api/wire"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+	"furrow.example/furrow/task"
 )
 
 // DefaultSpoolAddress is the default API address of a node on this machine.
@@ -48,8 +49,10 @@ type SpoolProducer struct {
 	repeated    producerPosition
 	isRepeating bool
 
-	pending          []*furrowv1.Message
-	pendingBytes     int
+	pending      []*furrowv1.Message
+	pendingBytes int
+	// large is the pending message, if its payload must be staged.
+	large            Message
 	isOutcomeUnknown bool
 	// remainder holds the messages of the last call of Spool that are not in a batch yet.
 	remainder []Message
@@ -94,7 +97,7 @@ func (p *SpoolProducer) Enqueue(ctx context.Context, message Message) error {
 
 func (p *SpoolProducer) checkMessages(messages ...Message) error {
 	for _, message := range messages {
-		if err := wire.ValidateMessage(message.Key, int64(len(message.Payload))); err != nil {
+		if err := wire.ValidateMessage(message.Key, message.measurePayload()); err != nil {
 			return err
 		}
 	}
@@ -105,6 +108,10 @@ func (p *SpoolProducer) checkMessages(messages ...Message) error {
 }
 
 func (p *SpoolProducer) addMessage(ctx context.Context, message Message) error {
+	staged, err := prepareMessage(&message)
+	if err != nil {
+		return err
+	}
 	if p.isRepeating {
 		p.repeated = p.repeated.addMessage(message)
 		if p.isRepeating = p.repeated != p.spooled; p.isRepeating && p.repeated.sequence >= p.spooled.sequence {
@@ -112,7 +119,18 @@ func (p *SpoolProducer) addMessage(ctx context.Context, message Message) error {
 		}
 		return nil
 	}
-	p.pending = append(p.pending, &furrowv1.Message{Key: message.Key, Payload: message.Payload})
+	added := &furrowv1.Message{Key: message.Key}
+	if size := message.countPayloadBytes(); size <= task.MaxInlineBytes {
+		added.Payload, err = message.readPayload(0, size)
+	} else if err = p.sendPending(ctx); err == nil {
+		added.Staged, p.large = staged, message
+	} else if p.isOutcomeUnknown { // The next Flush continues with this message.
+		p.remainder = append([]Message{message}, p.remainder...)
+	}
+	if err != nil {
+		return err
+	}
+	p.pending = append(p.pending, added)
 	if p.pendingBytes += message.getSize(); p.pendingBytes >= spoolBatchBytes {
 		return p.sendPending(ctx)
 	}
@@ -153,7 +171,7 @@ func (p *SpoolProducer) sendPending(ctx context.Context) error {
 	}
 	p.isOutcomeUnknown = err != nil && errcode.Of(err) != errcode.SpoolFull
 	if !p.isOutcomeUnknown {
-		p.pending, p.pendingBytes = nil, 0
+		p.pending, p.pendingBytes, p.large = nil, 0, Message{}
 		if err != nil {
 			p.remainder = nil
 		}
@@ -200,12 +218,20 @@ func (p *SpoolProducer) newMismatchError() error {
 
 func (p *SpoolProducer) sendMessages(ctx context.Context, messages []*furrowv1.Message) error {
 	request := &furrowv1.SpoolRequest{Messages: messages, FirstSequence: p.spooled.sequence + 1, PreviousHash: new(p.spooled.hash)}
-	response, err := p.sendRequest(ctx, request)
-	for errcode.Of(err) == errcode.Conflict && len(messages) > 0 { // Another run may only have read the count.
+	send := func() (*furrowv1.SpoolResponse, error) {
+		if len(messages) > 0 && messages[0].GetStaged() != nil {
+			if err := p.stagePayload(ctx, p.large, messages[0].GetStaged()); err != nil {
+				return nil, err
+			}
+		}
+		return p.sendRequest(ctx, request)
+	}
+	response, err := send()
+	for errcode.Of(err) == errcode.Conflict && len(messages) > 0 { // Another run may only have read the count, or the node lacks the staged payload.
 		if _, err = p.sendRequest(ctx, &furrowv1.SpoolRequest{}); err != nil {
 			return err
 		}
-		response, err = p.sendRequest(ctx, request)
+		response, err = send()
 	}
 	if err == nil {
 		p.pipelineID, p.config.Stage = response.GetPipelineId(), response.GetStage()

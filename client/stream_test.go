@@ -257,7 +257,7 @@ func TestStreamsOutlastFade(t *testing.T) {
 
 func TestLargestMessageIsNotMistakenForSilence(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
-		payload := bytes.Repeat([]byte{7}, task.MaxMessageBytes)
+		payload := bytes.Repeat([]byte{7}, task.MaxInlineBytes)
 		_, err := cluster.publishAll("", []client.Message{{Payload: payload}})
 		require.NoError(t, err)
 		consumer, err := cluster.newClient().NewConsumer(cluster.ctx, client.ConsumerConfig{Name: "reader"})

@@ -14,14 +14,15 @@ import (
 
 const (
 	// MaxMessageBytes is the largest payload of a message.
-	MaxMessageBytes = 16 << 20
+	MaxMessageBytes = 256 << 20
 	// MaxInlineBytes is the largest recorded value, and the largest payload that one request of a client may hold.
 	// It is the limit of all payloads until every node has protocol version 4.
 	MaxInlineBytes = 16 << 20
 	// MaxKeyBytes is the largest key of a message.
 	MaxKeyBytes = 4 << 10
 	// MaxStepBytes is the largest total size of the keys, payloads, recorded values, written entries and timer names of one step.
-	MaxStepBytes = 128 << 20
+	// It is 128 MiB until every node has protocol version 4.
+	MaxStepBytes = MaxMessageBytes + MaxInlineBytes
 	// MaxStepEffects is the largest total number of outputs, recorded values, entry writes and timer changes of one step.
 	MaxStepEffects = 100_000
 	// MaxStepDeliveries is the largest number of outputs of one step, counting each once for every stage that receives it.

@@ -16,7 +16,7 @@ import (
 )
 
 // maxLineBytes exceeds the limit of a message, so that most oversized lines are refused with their exact size.
-const maxLineBytes = 2 * task.MaxMessageBytes
+const maxLineBytes = 2 * task.MaxInlineBytes
 
 // lineFormat says how the publish command turns lines into messages.
 type lineFormat struct {
@@ -54,8 +54,8 @@ func (f lineFormat) readMessages(input io.Reader, handleMessage func(client.Mess
 		}
 	}
 	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
-		return errcode.New(errcode.TooLarge, "line %d has %d bytes or more; the limit is %d bytes (16 MiB)",
-			lineNumber, maxLineBytes, task.MaxMessageBytes)
+		return errcode.New(errcode.TooLarge, "line %d has %d bytes or more; a payload above %d bytes (16 MiB) needs --file",
+			lineNumber, maxLineBytes, task.MaxInlineBytes)
 	}
 	return scanner.Err()
 }

@@ -14,7 +14,6 @@ import (
 
 	"furrow.example/furrow/client"
 	"furrow.example/furrow/errcode"
-	"furrow.example/furrow/task"
 )
 
 // publisher is one run of the publish command.
@@ -221,12 +220,11 @@ func (p *publisher) readInput(lines io.Reader, publish func(client.Message) erro
 		return p.readMessages(lines, publish)
 	}
 	for _, path := range p.paths {
-		content, err := readFile(p.Context(), p.Command, path, task.MaxMessageBytes)
+		message, err := p.readFileMessage(path)
 		if err != nil {
 			return err
 		}
-		message := client.Message{Key: p.key, Payload: content}
-		if p.isKeyFileName {
+		if message.Key = p.key; p.isKeyFileName {
 			message.Key = filepath.Base(path)
 		}
 		if err := publish(message); err != nil {

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// MaxMessageBytes bounds the encoded size of a message: the largest user payload and its metadata.
+	// MaxMessageBytes bounds the encoded size of a message: the largest user payload of protocol version 3, and its metadata.
 	MaxMessageBytes = 17 << 20
 	// MaxHeartbeatBytes bounds the encoded size of a ClassHeartbeat message.
 	MaxHeartbeatBytes = 1000

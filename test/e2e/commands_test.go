@@ -123,8 +123,7 @@ func testUnplacedTask(t *testing.T, c *cluster) {
 func testLimits(t *testing.T, c *cluster) {
 	c.runCommand("{name: limits, stages: [{name: a, handler: identity}, {name: b, handler: identity, inputs: [a]}]}", "pipeline", "submit", "-")
 	largest := strings.Repeat("0123456789abcde\xff", 1<<20)
-	c.requireFailure("TOO_LARGE.*16777217.*16777216", largest+"x\n", "publish", "limits")
-	c.requireFailure("TOO_LARGE.*16777217.*16777216", "", "publish", "limits", "--file", c.writeFile("oversized", largest+"x"))
+	c.requireFailure("TOO_LARGE.*line 1 has 33554432 bytes or more.*--file", largest+largest+"x\n", "publish", "limits")
 	c.requireFailure("TOO_LARGE.*4097.*4096", "line\n", "publish", "limits", "--key", strings.Repeat("k", 4097))
 	c.requireFailure("TOO_LARGE.*1048577.*1048576", strings.Repeat("#", 1<<20+1), "pipeline", "submit", "-")
 	c.requireFailure("1025.*1024", "{name: wide, stages: [{name: a, handler: identity, parallelism: 1025}]}", "pipeline", "submit", "-")

@@ -41,7 +41,7 @@ func enlargeToLimit(t *testing.T, photograph []byte) string {
 	draw.NearestNeighbor.Scale(enlarged, enlarged.Bounds(), original, original.Bounds(), draw.Src, nil)
 	var encoded strings.Builder
 	require.NoError(t, (&png.Encoder{CompressionLevel: png.NoCompression}).Encode(&encoded, enlarged))
-	return encoded.String() + strings.Repeat("\x00", task.MaxMessageBytes-encoded.Len())
+	return encoded.String() + strings.Repeat("\x00", task.MaxInlineBytes-encoded.Len())
 }
 
 func testPhotographs(t *testing.T, c *cluster) {
@@ -52,7 +52,6 @@ func testPhotographs(t *testing.T, c *cluster) {
 	paths := append([]string{c.writeFile("corrupt.png", string(plants[:len(plants)/2])), c.writeFile("largest.png", largest)}, photographs...)
 
 	c.runCommand(string(cropsurvey.PipelineFile), "pipeline", "submit", "-")
-	c.requireFailure("TOO_LARGE: file .*oversized.png has 16777217 bytes", "", "publish", "crop-survey", "--file", c.writeFile("oversized.png", largest+"\x00"))
 	c.runCommand("", append([]string{"publish", "crop-survey", "--key-from-name", "--file"}, paths...)...)
 
 	var actual cropsurvey.YieldMap

@@ -126,7 +126,7 @@ func TestMQTTSourceReadsALargeBacklogInBoundedMemory(t *testing.T) {
 	for range 24 {
 		publisher.Publish("t/large", payload)
 	}
-	publisher.Publish("t/huge", strings.Repeat("x", task.MaxMessageBytes+1))
+	publisher.Publish("t/"+strings.Repeat("x", task.MaxKeyBytes), "a long topic")
 	publisher.Publish("t/last", "")
 	f.startBackend("")
 	require.NoError(t, f.poll())
@@ -140,7 +140,7 @@ func TestMQTTSourceReadsALargeBacklogInBoundedMemory(t *testing.T) {
 		require.NoError(t, err)
 		return len(f.outputs) == 25
 	})
-	require.Equal(t, []string{"t/huge=furrow.too_large:16777217"}, f.deadLetters)
+	require.Equal(t, []string{"t/" + strings.Repeat("x", task.MaxKeyBytes-2) + "=furrow.too_large:12"}, f.deadLetters)
 }
 
 func TestMQTTSinkPublishesInOrderAndRefusesSingleMessages(t *testing.T) {

@@ -53,21 +53,28 @@ func NewTaskConfig(id ident.TaskID, pipeline *furrowv1.PipelineSpec) task.Config
 	}
 }
 
+// protocol3StepBytes replaces task.MaxStepBytes for a step with HasProtocol3Limits.
+const protocol3StepBytes = 128 << 20
+
 // checkResult applies the limits of the task API to the result of step, whatever its backend.
 func checkResult(step Step, result Result) error {
+	maxPayloadBytes, maxStepBytes := task.MaxMessageBytes, int64(task.MaxStepBytes)
+	if step.HasProtocol3Limits {
+		maxPayloadBytes, maxStepBytes = task.MaxInlineBytes, protocol3StepBytes
+	}
 	for _, output := range result.Outputs {
 		switch {
 		case output.Stage != "" && !step.IsReplay && !slices.Contains(step.Readers, output.Stage):
 			return fmt.Errorf("emit: stage %.80q does not read this stage", output.Stage)
-		case len(output.Payload) > task.MaxMessageBytes:
-			return newSizeError("emitted payload", len(output.Payload), task.MaxMessageBytes)
+		case len(output.Payload) > maxPayloadBytes:
+			return newSizeError("emitted payload", len(output.Payload), maxPayloadBytes)
 		case len(output.Key) > task.MaxKeyBytes:
 			return newSizeError("emitted key", len(output.Key), task.MaxKeyBytes)
 		}
 	}
 	for _, record := range result.Records {
-		if len(record.Value) > task.MaxMessageBytes {
-			return newSizeError("recorded value", len(record.Value), task.MaxMessageBytes)
+		if len(record.Value) > task.MaxInlineBytes {
+			return newSizeError("recorded value", len(record.Value), task.MaxInlineBytes)
 		}
 	}
 	for _, timer := range result.Timers {
@@ -94,8 +101,8 @@ func checkResult(step Step, result Result) error {
 		return errcode.New(errcode.TooLarge, "step with %d outputs for %d reading stages has %d deliveries, which exceeds the limit of %d",
 			len(result.Outputs), len(step.Readers), count, task.MaxStepDeliveries)
 	}
-	if size := measureResult(step, result); size > task.MaxStepBytes {
-		return newSizeError("step", size, task.MaxStepBytes)
+	if size := measureResult(step, result); size > maxStepBytes {
+		return newSizeError("step", size, maxStepBytes)
 	}
 	return nil
 }

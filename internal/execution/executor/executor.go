@@ -87,6 +87,8 @@ type Step struct {
 	IsReplay bool
 	// Ballot is the part of Epoch that the instances of one owner share. It is 0 in replay.
 	Ballot uint64
+	// HasProtocol3Limits means that some node cannot take payloads and steps of the current limits.
+	HasProtocol3Limits bool
 	// HasSnapshot means that the step commits with a snapshot, and is never replayed.
 	HasSnapshot bool
 	// NeedsChecksum makes a replay compute the state checksum after the step, although Logged has none.

@@ -48,10 +48,10 @@ func emitRepeatedly(ctx task.Context, outputCount, payloadBytes int) error {
 func TestBatchResultsAreBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		results, err := processSteps(t, func(ctx task.Context, _ task.Message) error {
-			return emitRepeatedly(ctx, 1, task.MaxMessageBytes)
+			return emitRepeatedly(ctx, 1, task.MaxInlineBytes)
 		}, make([]executor.Step, 1024)...)
 		require.ErrorIs(t, err, executor.ErrBatchTooLarge)
-		require.Len(t, results, task.MaxStepBytes/task.MaxMessageBytes)
+		require.Len(t, results, task.MaxStepBytes/task.MaxInlineBytes)
 	})
 }
 

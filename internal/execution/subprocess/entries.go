@@ -26,7 +26,7 @@ func (b *backend) answerEntryRequests(entries executor.EntryReader) error {
 		if header[0] == frameListNames {
 			replyType, encodeReply = frameNames, encodeNamesReply
 		}
-		request, err := b.readReply(header[0], task.MaxMessageBytes)
+		request, err := b.readReply(header[0], task.MaxInlineBytes)
 		if err != nil {
 			return err
 		}

@@ -58,8 +58,8 @@ func TestOversizedFramesAreRefusedBeforeDecoding(t *testing.T) {
 	for _, frame := range []string{
 		`encode(b"p", struct.pack("<I", 200_000) + bytes(12 * 200_000 + 8))`,
 		`encode(b"g", struct.pack("<I", 200_000) + bytes(8 * 200_000))`,
-		`struct.pack("<cI", b"p", 1 << 28)`,
-		`struct.pack("<cI", b"l", 1 << 28)`,
+		`struct.pack("<cI", b"p", 1 << 29)`,
+		`struct.pack("<cI", b"l", 1 << 29)`,
 	} {
 		b := startScriptedTask(t, "2", "connection.sendall("+frame+")")
 		_, err := processSteps(b, executor.Step{Entries: &executor.EntryOverlay{}})
@@ -76,7 +76,7 @@ func TestExitWhileReadingAStepIsAttributedToIt(t *testing.T) {
 	b := createBackend(t, "sh", "-c", `printf 's\6\0\0\0\1\0\0\0\0\0' >&3; head -c 1000 <&3`)
 	_, err := b.Start()
 	require.NoError(t, err)
-	_, err = processSteps(b, executor.Step{Message: task.Message{Payload: make([]byte, task.MaxMessageBytes)}})
+	_, err = processSteps(b, executor.Step{Message: task.Message{Payload: make([]byte, task.MaxInlineBytes)}})
 	require.ErrorContains(t, err, "task process ended")
 	require.NotErrorIs(t, err, executor.ErrEndedWhileIdle)
 }

@@ -34,8 +34,9 @@ var requiredRoles = map[string]pki.Role{
 	rpc.FurrowServiceGetProducerProcedure:    pki.RolePublish,
 	rpc.FurrowServiceForgetProducerProcedure: pki.RolePublish,
 
-	rpc.SpoolServiceSpoolProcedure:      pki.RolePublish,
-	rpc.SpoolServiceListSpoolsProcedure: pki.RoleMonitor,
+	rpc.SpoolServiceStageSpoolPayloadProcedure: pki.RolePublish,
+	rpc.SpoolServiceSpoolProcedure:             pki.RolePublish,
+	rpc.SpoolServiceListSpoolsProcedure:        pki.RoleMonitor,
 
 	rpc.SecretServiceListSecretsProcedure: pki.RoleMonitor,
 

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"math"
 
@@ -8,6 +9,8 @@ import (
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
+	"furrow.example/furrow/internal/node/dataplane/spool"
+	"furrow.example/furrow/internal/server/api/wire"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 	"furrow.example/furrow/task"
 )
@@ -35,6 +38,23 @@ func (s *server) StagePayload(
 	}
 	id, added := tasks[task.SelectPartition(request.Msg.GetKey(), len(tasks))], decodeRange(request.Msg.GetProducer(), request.Msg.GetRange())
 	stagedBytes, err := awaitResult(ctx, s, func(done func(int, error)) func() { return s.node.Gateway.StageRange(id, added, done) })
+	return buildResponse(&furrowv1.StagePayloadResponse{StagedBytes: uint32(stagedBytes)}, err)
+}
+
+func (s *server) StageSpoolPayload(
+	ctx context.Context, request *connect.Request[furrowv1.StagePayloadRequest],
+) (*connect.Response[furrowv1.StagePayloadResponse], error) {
+	target := spool.Request{Pipeline: request.Msg.GetPipeline(), Producer: request.Msg.GetProducer(), PreviousHash: new(request.Msg.GetPreviousHash())}
+	if err := cmp.Or(authorizeProducer(ctx, target.Producer), wire.ValidateMessage(request.Msg.GetKey(), 0)); err != nil {
+		return nil, err
+	}
+	if err := s.resolveSpoolTarget(ctx, &target, request.Msg.GetPipelineId(), request.Msg.GetStage()); err != nil {
+		return nil, err
+	}
+	stagedBytes, err := awaitResult(ctx, s, func(done func(int, error)) func() {
+		s.node.Spool.StageRange(target, request.Msg.GetKey(), decodeRange(target.Producer, request.Msg.GetRange()), done)
+		return nil
+	})
 	return buildResponse(&furrowv1.StagePayloadResponse{StagedBytes: uint32(stagedBytes)}, err)
 }
 

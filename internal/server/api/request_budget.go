@@ -49,7 +49,7 @@ func (b requestBudget) wrapHandler(next http.Handler) http.Handler {
 		} else if body.expectedBytes <= maxBatchRequestBytes {
 			body.pool = b.batchPool
 		}
-		if request.URL.Path == rpc.SpoolServiceSpoolProcedure {
+		if request.URL.Path == rpc.SpoolServiceSpoolProcedure || request.URL.Path == rpc.SpoolServiceStageSpoolPayloadProcedure {
 			body.pool = b.spoolPool
 		}
 		release := sync.OnceFunc(func() { body.pool.Release(body.reservedBytes) })

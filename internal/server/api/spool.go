@@ -21,23 +21,30 @@ func (s *server) Spool(ctx context.Context, request *connect.Request[furrowv1.Sp
 	if err != nil {
 		return nil, err
 	}
-	pipeline, err := s.findStoredPipeline(ctx, decoded.Pipeline, request.Msg.GetPipelineId())
-	if err != nil {
+	if err := s.resolveSpoolTarget(ctx, &decoded, request.Msg.GetPipelineId(), request.Msg.GetStage()); err != nil {
 		return nil, err
 	}
-	stageIndex, err := wire.SelectSource(pipeline.Spec, request.Msg.GetStage())
-	if err != nil {
-		return nil, err
-	}
-	decoded.PipelineID, decoded.Stage = pipeline.ID, spec.GetDefinedName(pipeline.Spec.GetStages()[stageIndex])
 	position, err := awaitResult(ctx, s, func(done func(spool.Position, error)) func() {
 		s.node.Spool.Append(decoded, done)
 		return nil
 	})
 	return buildResponse(&furrowv1.SpoolResponse{
 		SpooledCount: position.SpooledCount, Hash: position.Hash, AcknowledgedCount: position.AcknowledgedCount,
-		PipelineId: uint64(pipeline.ID), Stage: decoded.Stage,
+		PipelineId: uint64(decoded.PipelineID), Stage: decoded.Stage,
 	}, err)
+}
+
+// resolveSpoolTarget sets the PipelineID and Stage of request.
+func (s *server) resolveSpoolTarget(ctx context.Context, request *spool.Request, pipelineID uint64, stage string) error {
+	pipeline, err := s.findStoredPipeline(ctx, request.Pipeline, pipelineID)
+	if err != nil {
+		return err
+	}
+	stageIndex, err := wire.SelectSource(pipeline.Spec, stage)
+	if err == nil {
+		request.PipelineID, request.Stage = pipeline.ID, spec.GetDefinedName(pipeline.Spec.GetStages()[stageIndex])
+	}
+	return err
 }
 
 func decodeSpoolRequest(ctx context.Context, request *furrowv1.SpoolRequest) (decoded spool.Request, err error) {

@@ -1,7 +1,10 @@
 package simulator
 
 import (
+	"errors"
 	"fmt"
+	"hash/crc32"
+	"slices"
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/node"
@@ -9,6 +12,8 @@ import (
 	"furrow.example/furrow/internal/node/dataplane/gateway"
 	"furrow.example/furrow/internal/node/dataplane/spool"
 )
+
+const minStagedBytes = 300_000
 
 // SpoolProducer appends to the spool of one node, one request at a time, and repeats a request when that node restarts.
 type SpoolProducer struct {
@@ -20,6 +25,8 @@ type SpoolProducer struct {
 	Position spool.Position
 	// ForgetsPosition makes the producer restart with its node, under a new name.
 	ForgetsPosition bool
+	// StagesPayloads sends each payload of minStagedBytes in ranges, as real clients do with much larger ones.
+	StagesPayloads bool
 	// OnLoss, if set, receives the spooled messages of each run that ends with SPOOL_LOST.
 	OnLoss func([]gateway.Message)
 
@@ -66,11 +73,15 @@ func (p *SpoolProducer) sendRequest() {
 		p.startRun()
 	}
 	if len(p.request.Messages) == 0 {
-		p.request.Messages, p.queued = p.queued, nil
+		count := len(p.queued)
+		if index := slices.IndexFunc(p.queued, p.needsStaging); index >= 0 {
+			count = max(1, index)
+		}
+		p.request.Messages, p.queued = p.queued[:count:count], p.queued[count:]
 	}
 	p.request.FirstSequence, p.request.MinSpooledCount, p.request.PreviousHash = p.Position.SpooledCount+1, p.Position.SpooledCount, new(p.Position.Hash)
 	p.sentTo, p.isWaiting = current, true
-	current.Spool.Append(p.request, func(position spool.Position, err error) {
+	p.appendMessages(current.Spool, func(position spool.Position, err error) {
 		switch {
 		case err == nil:
 			p.Spooled, p.Position = append(p.Spooled, p.request.Messages...), position
@@ -85,6 +96,34 @@ func (p *SpoolProducer) sendRequest() {
 		}
 		if p.request.Messages, p.isWaiting = nil, false; len(p.queued) > 0 {
 			p.sendRequest()
+		}
+	})
+}
+
+func (p *SpoolProducer) needsStaging(message gateway.Message) bool {
+	return p.StagesPayloads && len(message.Payload) >= minStagedBytes
+}
+
+// appendMessages sends the payload whole if the spool has refused its ranges. That tells a repetition from a full spool.
+func (p *SpoolProducer) appendMessages(service *spool.Service, done func(spool.Position, error)) {
+	whole, staged := p.request, p.request
+	if len(whole.Messages) != 1 || !p.needsStaging(whole.Messages[0]) {
+		service.Append(whole, done)
+		return
+	}
+	message := whole.Messages[0]
+	added := gateway.PayloadRange{Producer: whole.Producer, Sequence: whole.FirstSequence}
+	added.Size, added.Checksum = len(message.Payload), crc32.ChecksumIEEE(message.Payload)
+	for added.Data = range slices.Chunk(message.Payload, 100_000) {
+		service.StageRange(whole, message.Key, added, func(int, error) {})
+		added.Offset += len(added.Data)
+	}
+	staged.Messages = []gateway.Message{{Key: message.Key, Staged: added.StagedPayload}}
+	service.Append(staged, func(position spool.Position, err error) {
+		if errors.Is(err, gateway.ErrLacksPayload) {
+			service.Append(whole, done)
+		} else {
+			done(position, err)
 		}
 	})
 }

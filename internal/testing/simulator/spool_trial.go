@@ -99,7 +99,7 @@ func (t *spoolTrial) spoolMessage() {
 	random := t.cluster.World.Random
 	paddingBytes := drawElement(random, 0, 0, 0, 100, 20_000)
 	if random.IntN(100) == 0 {
-		paddingBytes = 600_000
+		paddingBytes, t.producer.StagesPayloads = 600_000, t.messageCount%3 > 0
 	}
 	t.producer.Spool(fmt.Sprint("key", random.IntN(8)), append(binary.BigEndian.AppendUint32(nil, t.messageCount), make([]byte, paddingBytes)...))
 	t.messageCount++

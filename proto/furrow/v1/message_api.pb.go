@@ -220,8 +220,10 @@ type StagePayloadRequest struct {
 	PipelineId uint64  `protobuf:"varint,4,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
 	GroupIndex *uint32 `protobuf:"varint,5,opt,name=group_index,json=groupIndex,proto3,oneof" json:"group_index,omitempty"`
 	// The key of the message.
-	Key           string        `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
-	Range         *PayloadRange `protobuf:"bytes,7,opt,name=range,proto3" json:"range,omitempty"`
+	Key   string        `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
+	Range *PayloadRange `protobuf:"bytes,7,opt,name=range,proto3" json:"range,omitempty"`
+	// Only for a spool: the previous_hash of the SpoolRequest.
+	PreviousHash  uint64 `protobuf:"fixed64,8,opt,name=previous_hash,json=previousHash,proto3" json:"previous_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,6 +305,13 @@ func (x *StagePayloadRequest) GetRange() *PayloadRange {
 		return x.Range
 	}
 	return nil
+}
+
+func (x *StagePayloadRequest) GetPreviousHash() uint64 {
+	if x != nil {
+		return x.PreviousHash
+	}
+	return 0
 }
 
 type StagePayloadResponse struct {
@@ -2311,7 +2320,7 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x122\n" +
 	"\apayload\x18\x02 \x01(\v2\x18.furrow.v1.StagedPayloadR\apayload\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xfb\x01\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xa0\x02\n" +
 	"\x13StagePayloadRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\tR\x05stage\x12\x1a\n" +
@@ -2321,7 +2330,8 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\vgroup_index\x18\x05 \x01(\rH\x00R\n" +
 	"groupIndex\x88\x01\x01\x12\x10\n" +
 	"\x03key\x18\x06 \x01(\tR\x03key\x12-\n" +
-	"\x05range\x18\a \x01(\v2\x17.furrow.v1.PayloadRangeR\x05rangeB\x0e\n" +
+	"\x05range\x18\a \x01(\v2\x17.furrow.v1.PayloadRangeR\x05range\x12#\n" +
+	"\rprevious_hash\x18\b \x01(\x06R\fpreviousHashB\x0e\n" +
 	"\f_group_index\"9\n" +
 	"\x14StagePayloadResponse\x12!\n" +
 	"\fstaged_bytes\x18\x01 \x01(\rR\vstagedBytes\"\x95\x02\n" +

@@ -713,9 +713,10 @@ const file_furrow_v1_spool_api_proto_rawDesc = "" +
 	"\x14ReleaseSpoolResponse\"%\n" +
 	"\x13DiscardSpoolRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x16\n" +
-	"\x14DiscardSpoolResponse2\xc5\x04\n" +
+	"\x14DiscardSpoolResponse2\x9b\x05\n" +
 	"\fSpoolService\x12:\n" +
-	"\x05Spool\x12\x17.furrow.v1.SpoolRequest\x1a\x18.furrow.v1.SpoolResponse\x12I\n" +
+	"\x05Spool\x12\x17.furrow.v1.SpoolRequest\x1a\x18.furrow.v1.SpoolResponse\x12T\n" +
+	"\x11StageSpoolPayload\x12\x1e.furrow.v1.StagePayloadRequest\x1a\x1f.furrow.v1.StagePayloadResponse\x12I\n" +
 	"\n" +
 	"ListSpools\x12\x1c.furrow.v1.ListSpoolsRequest\x1a\x1d.furrow.v1.ListSpoolsResponse\x12O\n" +
 	"\fReleaseSpool\x12\x1e.furrow.v1.ReleaseSpoolRequest\x1a\x1f.furrow.v1.ReleaseSpoolResponse\x12O\n" +
@@ -749,32 +750,36 @@ var file_furrow_v1_spool_api_proto_goTypes = []any{
 	(*DiscardSpoolRequest)(nil),         // 7: furrow.v1.DiscardSpoolRequest
 	(*DiscardSpoolResponse)(nil),        // 8: furrow.v1.DiscardSpoolResponse
 	(*Message)(nil),                     // 9: furrow.v1.Message
-	(*FetchLocalRequest)(nil),           // 10: furrow.v1.FetchLocalRequest
-	(*AcknowledgeLocalRequest)(nil),     // 11: furrow.v1.AcknowledgeLocalRequest
-	(*DeleteLocalConsumerRequest)(nil),  // 12: furrow.v1.DeleteLocalConsumerRequest
-	(*FetchLocalResponse)(nil),          // 13: furrow.v1.FetchLocalResponse
-	(*AcknowledgeLocalResponse)(nil),    // 14: furrow.v1.AcknowledgeLocalResponse
-	(*DeleteLocalConsumerResponse)(nil), // 15: furrow.v1.DeleteLocalConsumerResponse
+	(*StagePayloadRequest)(nil),         // 10: furrow.v1.StagePayloadRequest
+	(*FetchLocalRequest)(nil),           // 11: furrow.v1.FetchLocalRequest
+	(*AcknowledgeLocalRequest)(nil),     // 12: furrow.v1.AcknowledgeLocalRequest
+	(*DeleteLocalConsumerRequest)(nil),  // 13: furrow.v1.DeleteLocalConsumerRequest
+	(*StagePayloadResponse)(nil),        // 14: furrow.v1.StagePayloadResponse
+	(*FetchLocalResponse)(nil),          // 15: furrow.v1.FetchLocalResponse
+	(*AcknowledgeLocalResponse)(nil),    // 16: furrow.v1.AcknowledgeLocalResponse
+	(*DeleteLocalConsumerResponse)(nil), // 17: furrow.v1.DeleteLocalConsumerResponse
 }
 var file_furrow_v1_spool_api_proto_depIdxs = []int32{
 	9,  // 0: furrow.v1.SpoolRequest.messages:type_name -> furrow.v1.Message
 	4,  // 1: furrow.v1.ListSpoolsResponse.spools:type_name -> furrow.v1.Spool
 	0,  // 2: furrow.v1.SpoolService.Spool:input_type -> furrow.v1.SpoolRequest
-	2,  // 3: furrow.v1.SpoolService.ListSpools:input_type -> furrow.v1.ListSpoolsRequest
-	5,  // 4: furrow.v1.SpoolService.ReleaseSpool:input_type -> furrow.v1.ReleaseSpoolRequest
-	7,  // 5: furrow.v1.SpoolService.DiscardSpool:input_type -> furrow.v1.DiscardSpoolRequest
-	10, // 6: furrow.v1.SpoolService.FetchLocal:input_type -> furrow.v1.FetchLocalRequest
-	11, // 7: furrow.v1.SpoolService.AcknowledgeLocal:input_type -> furrow.v1.AcknowledgeLocalRequest
-	12, // 8: furrow.v1.SpoolService.DeleteLocalConsumer:input_type -> furrow.v1.DeleteLocalConsumerRequest
-	1,  // 9: furrow.v1.SpoolService.Spool:output_type -> furrow.v1.SpoolResponse
-	3,  // 10: furrow.v1.SpoolService.ListSpools:output_type -> furrow.v1.ListSpoolsResponse
-	6,  // 11: furrow.v1.SpoolService.ReleaseSpool:output_type -> furrow.v1.ReleaseSpoolResponse
-	8,  // 12: furrow.v1.SpoolService.DiscardSpool:output_type -> furrow.v1.DiscardSpoolResponse
-	13, // 13: furrow.v1.SpoolService.FetchLocal:output_type -> furrow.v1.FetchLocalResponse
-	14, // 14: furrow.v1.SpoolService.AcknowledgeLocal:output_type -> furrow.v1.AcknowledgeLocalResponse
-	15, // 15: furrow.v1.SpoolService.DeleteLocalConsumer:output_type -> furrow.v1.DeleteLocalConsumerResponse
-	9,  // [9:16] is the sub-list for method output_type
-	2,  // [2:9] is the sub-list for method input_type
+	10, // 3: furrow.v1.SpoolService.StageSpoolPayload:input_type -> furrow.v1.StagePayloadRequest
+	2,  // 4: furrow.v1.SpoolService.ListSpools:input_type -> furrow.v1.ListSpoolsRequest
+	5,  // 5: furrow.v1.SpoolService.ReleaseSpool:input_type -> furrow.v1.ReleaseSpoolRequest
+	7,  // 6: furrow.v1.SpoolService.DiscardSpool:input_type -> furrow.v1.DiscardSpoolRequest
+	11, // 7: furrow.v1.SpoolService.FetchLocal:input_type -> furrow.v1.FetchLocalRequest
+	12, // 8: furrow.v1.SpoolService.AcknowledgeLocal:input_type -> furrow.v1.AcknowledgeLocalRequest
+	13, // 9: furrow.v1.SpoolService.DeleteLocalConsumer:input_type -> furrow.v1.DeleteLocalConsumerRequest
+	1,  // 10: furrow.v1.SpoolService.Spool:output_type -> furrow.v1.SpoolResponse
+	14, // 11: furrow.v1.SpoolService.StageSpoolPayload:output_type -> furrow.v1.StagePayloadResponse
+	3,  // 12: furrow.v1.SpoolService.ListSpools:output_type -> furrow.v1.ListSpoolsResponse
+	6,  // 13: furrow.v1.SpoolService.ReleaseSpool:output_type -> furrow.v1.ReleaseSpoolResponse
+	8,  // 14: furrow.v1.SpoolService.DiscardSpool:output_type -> furrow.v1.DiscardSpoolResponse
+	15, // 15: furrow.v1.SpoolService.FetchLocal:output_type -> furrow.v1.FetchLocalResponse
+	16, // 16: furrow.v1.SpoolService.AcknowledgeLocal:output_type -> furrow.v1.AcknowledgeLocalResponse
+	17, // 17: furrow.v1.SpoolService.DeleteLocalConsumer:output_type -> furrow.v1.DeleteLocalConsumerResponse
+	10, // [10:18] is the sub-list for method output_type
+	2,  // [2:10] is the sub-list for method input_type
 	2,  // [2:2] is the sub-list for extension type_name
 	2,  // [2:2] is the sub-list for extension extendee
 	0,  // [0:2] is the sub-list for field type_name

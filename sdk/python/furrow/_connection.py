@@ -102,9 +102,11 @@ class Connection:
         pinned._configured_addresses = [address]
         return pinned
 
-    def call_procedure(self, procedure: str, request: dict[str, Any], timeout_seconds: float | None = None) -> Any:
+    def call_procedure(
+        self, procedure: str, request: dict[str, Any], timeout_seconds: float | None = None, extra_seconds: float = 0
+    ) -> Any:
         """Repeat request, on other nodes if necessary, until it has a final answer or the timeout has passed."""
-        deadline = time.monotonic() + (timeout_seconds or self._timeout_seconds)
+        deadline = time.monotonic() + (timeout_seconds or self._timeout_seconds) + extra_seconds
         response_timeout, retry_delay = self._get_silence_timeout(), 0.01
         timeout_counts: Counter[str] = Counter()
         slow_addresses: set[str] = set()

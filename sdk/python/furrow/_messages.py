@@ -10,7 +10,7 @@ from furrow._connection import FurrowError
 from furrow._context import encode_payload
 from furrow._xxhash import compute_hash
 
-_MAX_PAYLOAD_BYTES = 16 << 20
+_MAX_PAYLOAD_BYTES = 256 << 20
 _MAX_KEY_BYTES = 4 << 10
 MESSAGE_OVERHEAD_BYTES = 64
 PENDING_CALL_MESSAGE = "messages of a failed call are pending; call flush to retry them. This call added none"

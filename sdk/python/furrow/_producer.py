@@ -5,9 +5,9 @@ from collections import deque
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
-from itertools import accumulate, groupby
+from itertools import accumulate, groupby, takewhile
 from operator import itemgetter
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from furrow._connection import RETRYABLE_CODES, Connection, FurrowError
 from furrow._messages import (
@@ -20,6 +20,7 @@ from furrow._messages import (
     encode_messages,
     format_messages,
 )
+from furrow._staging import StagedMessage, is_large
 from furrow._xxhash import compute_hash
 
 _BATCH_BYTES = 256 << 10
@@ -184,21 +185,32 @@ class Producer:
         self._has_failed_send, self._pending_bytes = False, 0
 
     def _send_batch(self, partition: _Partition) -> None:
+        first, staged = partition.pending[0], None
+        batch = list(takewhile(lambda message: not is_large(message), partition.pending)) or [first]
+        if is_large(first):
+            staged = StagedMessage(first, partition.stored, self._send_range)
+            staged.send_missing_ranges()
         request = {
             **self._target,
             "firstSequence": partition.stored.sequence + 1,
             "previousHash": str(partition.stored.running_hash),
             "runId": str(partition.run_id),
-            "messages": format_messages(partition.pending),
+            "messages": staged.format_messages() if staged else format_messages(batch),
         }
         try:
-            response = self._connection.call_procedure("Publish", request)
+            extra_seconds = staged.replication_seconds if staged else 0
+            response = self._connection.call_procedure("Publish", request, extra_seconds=extra_seconds)
         except FurrowError as error:
+            if staged and error.code == "CONFLICT" and staged.send_missing_ranges():
+                return
             if error.code != "PRODUCER_MISMATCH" or not self._resolve_mismatch(partition):
                 raise
             return
         stored = _decode_position(response["position"])
-        partition.stored, partition.pending[:], partition.has_acknowledgement = stored, [], True
+        partition.stored, partition.pending[: len(batch)], partition.has_acknowledgement = stored, [], True
+
+    def _send_range(self, fields: dict[str, Any]) -> Any:
+        return self._connection.call_procedure("StagePayload", {**self._target, **fields})
 
     def _resolve_mismatch(self, partition: _Partition) -> bool:
         """Adopt messages that an earlier run had in flight, and that have committed since. Return False otherwise."""

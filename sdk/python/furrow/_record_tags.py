@@ -20,7 +20,7 @@ from furrow._checksum import compute_checksum
 _TAG_SUFFIX = b"#"
 _MAX_SIGNATURE_LENGTH = 16
 _MAX_VALUE_BYTES = 1 << 20
-# It exceeds the largest payload.
+# It exceeds the largest payload of one request. A larger value does not distinguish calls.
 _MAX_IMMUTABLE_BYTES = 17 << 20
 # The lowest bit of an element of a signature.
 _MUTABLE_FLAG = 1

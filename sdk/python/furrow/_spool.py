@@ -15,6 +15,7 @@ from furrow._messages import (
     encode_messages,
     format_messages,
 )
+from furrow._staging import StagedMessage, is_large
 
 DEFAULT_SPOOL_ADDRESS = "127.0.0.1:7401"
 # This keeps a request below the limit of 10,000 messages.
@@ -129,6 +130,9 @@ class SpoolProducer:
             return
         self._is_outcome_unknown = True
         try:
+            if len(self._pending) > 1 and is_large(self._pending[-1]):  # Only the last one can have filled the batch.
+                self._send_messages(self._pending[:-1])
+                del self._pending[:-1]
             self._send_messages(self._pending)
         except FurrowError as error:
             if error.code == "SPOOL_FULL":
@@ -149,22 +153,31 @@ class SpoolProducer:
         )
 
     def _send_messages(self, messages: list[Message]) -> None:
+        staged = None
+        if messages and is_large(messages[0]):
+            staged = StagedMessage(messages[0], self._spooled, self._send_range)
         request = {
             "firstSequence": self._spooled.sequence + 1,
             "previousHash": str(self._spooled.running_hash),
-            "messages": format_messages(messages),
+            "messages": staged.format_messages() if staged else format_messages(messages),
         }
         while True:
             try:
+                if staged:
+                    staged.send_missing_ranges()
                 response = self._send_request(request)
                 break
             except FurrowError as error:
                 if error.code != "CONFLICT" or not messages:
                     raise
-            self._send_request({})  # Another run may only have read the count.
+            self._send_request({})  # Another run may only have read the count, or the node lacks the payload.
         self._target.update(pipelineId=response["pipelineId"], stage=response["stage"])
         self._spooled = Position(int(response.get("spooledCount", 0)), int(response.get("hash", 0)))
         self._minimum = {"minSpooledCount": self._spooled.sequence}
+
+    def _send_range(self, fields: dict[str, Any]) -> Any:
+        target = {name: value for name, value in self._target.items() if name != "runId"}
+        return self._connection.call_procedure("SpoolService/StageSpoolPayload", {**target, **fields})
 
     def _send_request(self, fields: dict[str, Any]) -> Any:
         return self._connection.call_procedure(

@@ -21,6 +21,8 @@ type Message struct {
 	// Staged, if not zero, replaces Payload by one that StageRange has sent. The message must be the only one of its call,
 	// which may fail with ErrLacksPayload.
 	Staged StagedPayload
+	// ReadAt, if not nil, lets the gateway send that payload. It returns at least one byte from offset.
+	ReadAt func(offset int) ([]byte, error)
 	// ClientHash and ClientSequence are those of steplogpb.Producer. Only a spool sets them.
 	ClientHash     uint32
 	ClientSequence uint64
@@ -130,7 +132,7 @@ func (g *Gateway) PublishBatch(id ident.TaskID, batch Batch, done func(ProducerP
 	}
 	publishes := splitMessages(batch.Producer, batch.FirstSequence, batch.PreviousHash, batch.Messages)
 	for index, publish := range publishes {
-		detached := g.detachPayload(publish)
+		detached := g.detachPayload(publish, batch.Messages)
 		if g.OnPublish != nil {
 			g.OnPublish(id, batch.ClientCell, publish.SizeVT()+countStagedBytes(publish))
 		}
@@ -152,7 +154,7 @@ func (g *Gateway) PublishBatch(id ident.TaskID, batch Batch, done func(ProducerP
 		requests[index].onProgress = batch.OnProgress
 		if detached != nil {
 			requests[index].upload, detached.request = detached, requests[index]
-			g.addQueuedBytes(id.Pipeline(), len(detached.payload))
+			g.addQueuedBytes(id.Pipeline(), detached.heldBytes)
 		}
 	}
 	queue.advanceRequests()

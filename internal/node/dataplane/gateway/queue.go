@@ -126,7 +126,7 @@ func (q *requestQueue) remove(index int) *request {
 	}
 	q.gateway.addQueuedBytes(q.task.Pipeline(), -removed.bytes)
 	if removed.upload != nil {
-		q.gateway.addQueuedBytes(q.task.Pipeline(), -len(removed.upload.payload))
+		q.gateway.addQueuedBytes(q.task.Pipeline(), -removed.upload.heldBytes)
 	}
 	q.markUnsent(removed)
 	return removed

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"hash/crc32"
 
 	"furrow.example/furrow/errcode"
@@ -39,39 +40,34 @@ type PayloadRange struct {
 	Data     []byte
 }
 
-// GetMaxPayloadBytes returns the size of the largest payload that all nodes of the cluster accept.
-func (g *Gateway) GetMaxPayloadBytes() int {
-	if g.control.State().HasProtocol4() {
-		return task.MaxMessageBytes
-	}
-	return task.MaxInlineBytes
-}
-
 func (g *Gateway) checkPayloadSize(payloadBytes int, isStaged bool) error {
-	switch limit := g.GetMaxPayloadBytes(); {
+	switch {
 	case payloadBytes > task.MaxMessageBytes:
 		return errcode.New(errcode.TooLarge, "payload has %d bytes, limit %d", payloadBytes, task.MaxMessageBytes)
-	case payloadBytes > limit:
-		return errcode.New(errcode.TooLarge, "payload has %d bytes, limit %d until every node has protocol version 4", payloadBytes, limit)
-	case isStaged && !g.control.State().HasProtocol4():
+	case g.control.State().HasProtocol4():
+	case payloadBytes > task.MaxInlineBytes:
+		return errcode.New(errcode.TooLarge, "payload has %d bytes, limit %d until every node has protocol version 4", payloadBytes, task.MaxInlineBytes)
+	case isStaged:
 		return errcode.New(errcode.InvalidArgument, "a payload cannot be staged until every node has protocol version 4")
 	}
 	return nil
 }
 
+// CheckRange returns an error if a range is invalid, or the cluster does not accept its payload.
+func (g *Gateway) CheckRange(added PayloadRange) error {
+	if added.Sequence == 0 || added.Size <= 0 || added.Offset < 0 || len(added.Data) > min(MaxRangeBytes, added.Size-added.Offset) {
+		return errcode.New(errcode.InvalidArgument, "the range of message %d has %d bytes at offset %d of %d; expected a sequence from 1, "+
+			"and at most %d bytes within the payload", added.Sequence, len(added.Data), added.Offset, added.Size, MaxRangeBytes)
+	}
+	return cmp.Or(g.checkPayloadSize(added.Size, true), checkName("producer", added.Producer))
+}
+
 // StageRange sends a part of a payload to a task without inputs. done receives the size of the prefix that the task has,
 // which is less than the end of the range if the task lacks an earlier one. A Message with Staged may follow the last range at once.
 func (g *Gateway) StageRange(id ident.TaskID, added PayloadRange, done func(stagedBytes int, err error)) (cancel func()) {
-	err := g.checkPayloadSize(added.Size, true)
-	if err == nil && (added.Sequence == 0 || added.Size <= 0 || added.Offset < 0 || len(added.Data) > min(MaxRangeBytes, added.Size-added.Offset)) {
-		err = errcode.New(errcode.InvalidArgument, "the range of message %d has %d bytes at offset %d of %d; expected a sequence from 1, "+
-			"and at most %d bytes within the payload", added.Sequence, len(added.Data), added.Offset, added.Size, MaxRangeBytes)
-	}
+	err := g.CheckRange(added)
 	if err == nil && !g.hasQueueCapacity(id.Pipeline(), len(added.Data)) {
 		err = g.newQueueFullError()
-	}
-	if err == nil {
-		err = checkName("producer", added.Producer)
 	}
 	if err != nil {
 		return g.failLater(err, func(err error) { done(0, err) })
@@ -90,11 +86,13 @@ func (g *Gateway) sendRange(id ident.TaskID, class platform.Class, added Payload
 	return queued.cancel
 }
 
-// upload stages the payload of a request whose caller has passed all of it. The request is sent when that is complete.
+// upload stages the payload of a request whose caller does not call StageRange. The request is sent when that is complete.
 type upload struct {
 	request *request
-	payload []byte
 	header  PayloadRange
+	readAt  func(offset int) ([]byte, error)
+	// heldBytes is the size of the payload if that is in memory.
+	heldBytes int
 	// cancels has an element for each unanswered range. sentBytes is the end of the last one.
 	cancels   []func()
 	sentBytes int
@@ -102,15 +100,21 @@ type upload struct {
 	err       error
 }
 
-// detachPayload replaces a large payload of publish by its name, and returns its upload, or nil.
-func (g *Gateway) detachPayload(publish *proxypb.Publish) *upload {
-	if len(publish.Messages) != 1 || len(publish.Messages[0].Payload) <= maxOrderedBytes || !g.control.State().HasProtocol4() {
+// detachPayload returns the upload for publish, which is a part of a call with messages, or nil. It replaces a large payload by its name.
+func (g *Gateway) detachPayload(publish *proxypb.Publish, messages []Message) *upload {
+	if len(publish.Messages) != 1 {
 		return nil
 	}
-	message := publish.Messages[0]
-	staged := StagedPayload{Size: len(message.Payload), Checksum: crc32.ChecksumIEEE(message.Payload)}
-	created := &upload{payload: message.Payload, header: PayloadRange{StagedPayload: staged, Producer: publish.Producer, Sequence: publish.FirstSequence}}
-	message.Payload, message.StagedBytes, message.StagedChecksum = nil, uint32(staged.Size), staged.Checksum
+	created, message := &upload{readAt: messages[0].ReadAt}, publish.Messages[0]
+	if payload := message.Payload; len(payload) > maxOrderedBytes && g.control.State().HasProtocol4() {
+		created.heldBytes, created.readAt = len(payload), func(offset int) ([]byte, error) { return payload[offset:], nil }
+		message.Payload, message.StagedBytes, message.StagedChecksum = nil, uint32(len(payload)), crc32.ChecksumIEEE(payload)
+	}
+	if created.readAt == nil {
+		return nil
+	}
+	staged := StagedPayload{Size: int(message.StagedBytes), Checksum: message.StagedChecksum}
+	created.header = PayloadRange{StagedPayload: staged, Producer: publish.Producer, Sequence: publish.FirstSequence}
 	return created
 }
 
@@ -118,7 +122,7 @@ func (g *Gateway) detachPayload(publish *proxypb.Publish) *upload {
 func (u *upload) advance() (isStaged bool) {
 	if u != nil && !u.isStaged && u.err == nil && len(u.cancels) == 0 {
 		u.sentBytes = 0
-		u.sendRange(0, 0)
+		u.sendRange(nil)
 	}
 	return u == nil || u.isStaged
 }
@@ -133,29 +137,34 @@ func (u *upload) stop() {
 	}
 }
 
-func (u *upload) sendRange(offset, end int) {
+func (u *upload) sendRange(data []byte) {
 	added, queue := u.header, u.request.queue
-	added.Offset, added.Data = offset, u.payload[offset:end]
+	added.Offset, added.Data = u.sentBytes, data
+	u.sentBytes += len(data)
 	u.cancels = append(u.cancels, queue.gateway.sendRange(queue.task, queue.class, added, func(stagedBytes int, err error) {
-		u.cancels = u.cancels[1:]
-		if err != nil || stagedBytes < end || stagedBytes >= len(u.payload) {
-			u.stop()
-			u.isStaged, u.err = err == nil && stagedBytes >= len(u.payload), err
-			queue.advanceRequests()
-			return
+		u.cancels, u.sentBytes = u.cancels[1:], max(u.sentBytes, stagedBytes)
+		isContinued := err == nil && stagedBytes >= added.Offset+len(data) && stagedBytes < added.Size
+		if isContinued {
+			err = u.fillWindow()
 		}
-		u.sentBytes = max(u.sentBytes, stagedBytes)
-		u.fillWindow()
+		if !isContinued || err != nil {
+			u.stop()
+			u.isStaged, u.err = err == nil && stagedBytes >= added.Size, err
+			queue.advanceRequests()
+		}
 	}))
 }
 
 // fillWindow leaves few ranges in the queue of the network, where they cannot be withdrawn.
-func (u *upload) fillWindow() {
+func (u *upload) fillWindow() error {
 	queue := u.request.queue
-	for u.sentBytes < len(u.payload) && len(u.cancels) < UploadWindowBytes/uploadRangeBytes &&
+	for u.sentBytes < u.header.Size && len(u.cancels) < UploadWindowBytes/uploadRangeBytes &&
 		(len(u.cancels) == 0 || queue.gateway.env.Network.QueuedBytes(queue.location.Node) < 2*uploadRangeBytes) {
-		offset := u.sentBytes
-		u.sentBytes = min(len(u.payload), offset+uploadRangeBytes)
-		u.sendRange(offset, u.sentBytes)
+		data, err := u.readAt(u.sentBytes)
+		if err != nil {
+			return err
+		}
+		u.sendRange(data[:min(len(data), uploadRangeBytes)])
 	}
+	return nil
 }

@@ -19,7 +19,7 @@ import (
 func TestLargestMessagesSurviveFailover(t *testing.T) {
 	t.Parallel()
 	f := startChain(t, 1, "handler: number")
-	f.publish(1, task.MaxMessageBytes-10)
+	f.publish(1, task.MaxInlineBytes-10)
 	f.publish(3, 0)
 	f.publish(1, 700_000)
 	f.waitUntil("the middle stage has logged the message", func() bool { return f.GetTaskStatus(f.middle).InputCount > 0 })

@@ -126,11 +126,14 @@ func (s *Service) appendMessages(request Request) (_ Position, err error) {
 	if err == nil && len(batches) > 0 {
 		err = s.checkFeed(request)
 	}
-	if err == nil {
+	if err == nil && len(batches) > 0 && batches[0].PayloadId == 0 { // A staging has reserved its space.
 		err = s.checkSpace(batches)
 	}
 	if err != nil {
 		return Position{}, err
+	}
+	for _, batch := range batches {
+		s.usage.SpooledCount += uint64(len(batch.Messages))
 	}
 	if len(batches) > 0 {
 		producer = s.ensureOpenSpool(request).appendBatches(batches, isRepeating)
@@ -164,13 +167,15 @@ func (s *Service) buildBatches(request Request, producer *spoolpb.Producer) (bat
 		return nil, err
 	}
 	stored, current := decodePosition(producer.GetPosition()), start
+	if request.Messages[0].Staged.Size > 0 {
+		return s.buildStagedBatch(request, start, stored)
+	}
 	repeatedCount := min(stored.sequence-start.sequence, uint64(len(request.Messages)))
 	for _, message := range request.Messages[:repeatedCount] {
 		current = current.addMessage(message.Key, message.Payload)
 	}
 	if current != stored {
-		return nil, errcode.New(errcode.ProducerMismatch, "messages 1 to %d of producer %q differ from the %d that node %s has spooled",
-			current.sequence, request.Producer, stored.sequence, s.env.Self.Name)
+		return nil, s.newMismatchError(request, current, stored)
 	}
 
 	added := make([]*proxypb.Message, len(request.Messages)-int(repeatedCount))
@@ -182,10 +187,20 @@ func (s *Service) buildBatches(request Request, producer *spoolpb.Producer) (bat
 		for _, message := range batch.Messages {
 			current = current.addMessage(string(message.Key), message.Payload)
 		}
-		batch.Producer = &spoolpb.Producer{Name: request.Producer, RequestStart: start.encode(), Position: current.encode()}
-		batch.MayRepeat, batch.IsAppending = request.MayRepeat, request.IsAppending
+		request.labelBatch(batch, start, current)
 	}
 	return batches, nil
+}
+
+// labelBatch names the producer of a batch that ends at end. The request follows start.
+func (r Request) labelBatch(batch *spoolpb.Batch, start, end position) {
+	batch.Producer = &spoolpb.Producer{Name: r.Producer, RequestStart: start.encode(), Position: end.encode()}
+	batch.MayRepeat, batch.IsAppending = r.MayRepeat, r.IsAppending
+}
+
+func (s *Service) newMismatchError(request Request, repeated, stored position) error {
+	return errcode.New(errcode.ProducerMismatch, "messages 1 to %d of producer %q differ from the %d that node %s has spooled",
+		repeated.sequence, request.Producer, stored.sequence, s.env.Self.Name)
 }
 
 // splitIntoBatches returns batches without a producer.
@@ -228,7 +243,7 @@ func (s *Service) selectBaseWeight(target *spoolpb.Target) int {
 }
 
 func measureWeight(message *proxypb.Message, baseWeight int) int64 {
-	return int64(len(message.Key) + len(message.Payload) + baseWeight)
+	return int64(len(message.Key) + len(message.Payload) + int(message.StagedBytes) + baseWeight)
 }
 
 // checkSpace leaves the end of the disk to the working sets of logs, and to the steps that upload the largest message.
@@ -245,17 +260,14 @@ func (s *Service) checkSpace(batches []*spoolpb.Batch) (err error) {
 	if s.usage.UsedBytes == 0 && len(batches) == 1 {
 		largestBytes = 0 // Waiting would not help this message, and its task may use other disks.
 	}
-	switch diskBytes := disk.CountSpoolBytes(largestBytes); {
-	case requiredBytes == 0:
-		return nil
-	case s.usage.UsedBytes+requiredBytes > s.usage.LimitBytes:
+	switch usedBytes, diskBytes := s.usage.UsedBytes+s.stagedBytes, disk.CountSpoolBytes(largestBytes)-s.stagedBytes; {
+	case usedBytes+requiredBytes > s.usage.LimitBytes:
 		err = errcode.New(errcode.SpoolFull, "the spools of node %s hold %d bytes, and %d more exceed its --spool-limit of %d",
-			s.env.Self.Name, s.usage.UsedBytes, requiredBytes, s.usage.LimitBytes)
+			s.env.Self.Name, usedBytes, requiredBytes, s.usage.LimitBytes)
 	case requiredBytes > diskBytes:
 		err = errcode.New(errcode.SpoolFull, "the disk of node %s has %d bytes available for spools, and %d are required",
 			s.env.Self.Name, max(0, diskBytes), requiredBytes)
 	default:
-		s.usage.SpooledCount += messageCount
 		return nil
 	}
 	s.usage.RefusedCount += messageCount

@@ -81,14 +81,17 @@ func (c *comparison) compareNextBatch() bool {
 	if c.hasReachedStored(c.positions) || index == len(batches) || batches[index].number >= c.firstUnsentBatch {
 		return false
 	}
+	if !c.hashPayload(batches[index], c.positions) {
+		return true
+	}
 	number := batches[index].number
-	batch := c.spool.readBatch(number)
+	batch := c.readBatch(number)
 	if batch == nil {
 		c.damagedBatches = append(c.damagedBatches, number)
 	}
 	for index, message := range batch.GetMessages() {
 		if partition, isCertain := c.routeMessage(number, batch, index); isCertain && c.positions[partition].sequence < c.stored[partition].sequence {
-			c.positions[partition] = c.positions[partition].addMessage(string(message.Key), message.Payload)
+			c.positions[partition] = c.addMessage(c.positions[partition], message)
 			if origin := c.origins[partition]; c.positions[partition] == c.stored[partition] && origin != 0 && origin != batch.Incarnation {
 				c.positions[partition].hash++ // The task has an equal message of another run, so the positions must differ.
 			}

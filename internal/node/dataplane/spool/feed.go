@@ -55,6 +55,7 @@ type reader struct {
 	position, sequence uint64
 	// committedPosition follows the last message whose step has committed.
 	committedPosition uint64
+	loader            payloadLoader
 }
 
 // OpenFeed makes this node accept messages for a per-node stage.
@@ -194,9 +195,9 @@ func (f *Feed) readNextBatch(input *spool) bool {
 	if number = input.batches[batchIndex].number; !found {
 		firstIndex = 0
 	}
-	batch := input.readBatch(number)
+	batch, isLoaded := input.loadBatch(number, &r.loader)
 	if batch == nil {
-		if batchIndex == 0 { // Otherwise the trim of the earlier batches causes another call.
+		if isLoaded && batchIndex == 0 { // Otherwise the trim of the earlier batches causes another call.
 			input.reportDamage(input.batches[0])
 			input.trimBatches(1)
 		}

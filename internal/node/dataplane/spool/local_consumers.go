@@ -42,6 +42,7 @@ type localRead struct {
 	// mayWait means that done needs a result or an error. hasReachedEnd means that position follows all durable batches.
 	mayWait, hasReachedEnd bool
 	done                   func([]LocalResult, error)
+	loader                 payloadLoader
 }
 
 func (c LocalConsumer) getRequest() Request {
@@ -199,14 +200,17 @@ func (s *spool) readResults(read *localRead, cursor *spoolpb.Cursor) (results []
 			s.progressAlarm.FireWithin(0)
 			break
 		}
-		batch, start := s.readBatch(next.number), next.number<<indexBits
-		if batch == nil && len(results) > 0 {
+		if next.payloadID != 0 && len(results) > 0 {
+			break
+		}
+		batch, isLoaded := s.loadBatch(next.number, &read.loader)
+		if !isLoaded || batch == nil && len(results) > 0 {
 			break
 		} else if batch == nil {
 			err = errcode.New(errcode.Conflict, "outputs that the local consumer %q has not read are damaged on the disk of node %s; "+
 				"start the consumer again to read the later ones", cursor.Consumer, s.env.Self.Name)
 		}
-		prefix := s.formatIDPrefix(batch.GetIncarnation())
+		start, prefix := next.number<<indexBits, s.formatIDPrefix(batch.GetIncarnation())
 		for index, message := range batch.GetMessages() {
 			position := start + uint64(index)
 			if position >= read.position && len(results) < read.maxCount && isDeadLetter(message) == read.consumer.IsDeadLetters {

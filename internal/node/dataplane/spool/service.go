@@ -68,6 +68,13 @@ type Service struct {
 	holdCount uint64
 	// damageCount is the result of GetDamageCount.
 	damageCount uint64
+
+	// payloadReferences counts the batches and stagings that name each payload. payloadAlarm deletes those with none.
+	payloadReferences map[uint64]int64
+	payloadAlarm      *platform.Alarm
+	// stagings holds at most one for each producer. They have reserved stagedBytes.
+	stagings    map[string]*staging
+	stagedBytes int64
 }
 
 // New loads the stored spools, which may hold limitBytes together, and resumes their upload.
@@ -76,7 +83,9 @@ func New(env platform.Env, control Control, gateway *gateway.Gateway, limitBytes
 	s.usedTargets = map[uint64]*spoolpb.Target{}
 	s.progressAlarm = platform.NewAlarm(env.Clock, s.announceProgress)
 	s.loadDamageCount()
+	s.payloadReferences, s.payloadAlarm, s.stagings = map[uint64]int64{}, platform.NewAlarm(env.Clock, s.deleteUnusedPayloads), map[string]*staging{}
 	s.checkDisk(s.loadSpools())
+	s.findUnusedPayloads()
 	s.updateOutputHolds()
 	s.loadUsedTargets()
 	s.markAlarm = platform.NewAlarm(env.Clock, s.markIdleDisk)

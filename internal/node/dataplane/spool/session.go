@@ -55,6 +55,8 @@ type session struct {
 	sentBytes      int64
 	window         flowcontrol.BackgroundWindow
 	isSyncing      bool
+	// hashed is nil until a batch has a payload with its own stream.
+	hashed *payloadHash
 }
 
 // group is consecutive batches of one run of the node, which are sent and trimmed together.
@@ -114,6 +116,8 @@ func (s *session) advance() {
 		s.advanceAfterSync()
 	case s.markRepeatedMessages():
 		s.advanceAfterSync()
+	case !s.hashPayload(s.spool.batches[s.sentBatchCount], s.sent):
+		s.alarm.Reset(0)
 	default:
 		if err := s.sendGroup(); err != nil {
 			s.retryAfter(err)
@@ -151,11 +155,12 @@ func (s *session) sendGroup() error {
 	var origin uint64
 	var clientHashes []uint32
 	for limitBytes := min(s.window.ComputeLimitBytes()/groupsPerWindow, maxGroupBytes); added.weightBytes < limitBytes && s.hasUnsentBatch(); {
-		if len(added.batches) > 0 && s.mayRepeatClientPosition(s.spool.batches[s.sentBatchCount]) {
+		next := s.spool.batches[s.sentBatchCount]
+		if len(added.batches) > 0 && (s.mayRepeatClientPosition(next) || next.payloadID != 0 || s.spool.batches[s.sentBatchCount-1].payloadID != 0) {
 			break
 		}
-		batch := sentBatch{number: s.spool.batches[s.sentBatchCount].number}
-		batch.content = s.spool.readBatch(batch.number)
+		batch := sentBatch{number: next.number}
+		batch.content = s.readBatch(batch.number)
 		if batch.content == nil && !s.hasReachedStored(s.sent) && !slices.Contains(s.damagedBatches, batch.number) {
 			return errcode.New(errcode.DataUnavailable, "batch %d was damaged after its comparison", batch.number)
 		}
@@ -173,14 +178,12 @@ func (s *session) sendGroup() error {
 				continue
 			}
 			batch.sentCount++
-			key := string(message.Key)
-			s.sent[partition] = s.sent[partition].addMessage(key, message.Payload)
+			s.sent[partition] = s.addMessage(s.sent[partition], message)
 			s.sentHashes[partition] = append(s.sentHashes[partition], s.sent[partition].hash)
 			if s.sent[partition].sequence <= s.stored[partition].sequence {
 				starts[partition] = s.sent[partition]
 			} else {
-				uploaded := gateway.Message{Key: key, Payload: message.Payload, Destination: message.Destination}
-				messages[partition] = append(messages[partition], client.labelMessage(uploaded, index))
+				messages[partition] = append(messages[partition], client.labelMessage(s.describeMessage(message), index))
 			}
 		}
 		if batch.content != nil {

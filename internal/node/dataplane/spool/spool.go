@@ -55,17 +55,22 @@ type batchInfo struct {
 	// firstSequence numbers the first message among those of producer. Both are zero if the batch was damaged at the start.
 	firstSequence uint64
 	producer      *spoolpb.Producer
+	payloadID     uint64
 	// isAllResults and isAllDeadLetters tell which local consumers can skip the batch. Both are false if it was damaged at the start.
 	isAllResults, isAllDeadLetters bool
 }
 
 func newBatchInfo(number uint64, batch *spoolpb.Batch) batchInfo {
 	messages := batch.GetMessages()
+	payloadBytes := batch.GetExternalPayloadBytes()
+	if len(messages) > 0 {
+		payloadBytes += messages[0].StagedBytes
+	}
 	return batchInfo{
 		isAllResults:     batch != nil && !slices.ContainsFunc(messages, isDeadLetter),
 		isAllDeadLetters: batch != nil && !slices.ContainsFunc(messages, func(message *proxypb.Message) bool { return !isDeadLetter(message) }),
 		number:           number, unixMilliseconds: batch.GetUnixMilliseconds(), messageCount: int32(max(1, len(messages))),
-		bytes: int32(max(minBatchBytes, batch.SizeVT()+int(batch.GetExternalPayloadBytes()))),
+		bytes: int32(max(minBatchBytes, batch.SizeVT()+int(payloadBytes))), payloadID: batch.GetPayloadId(),
 	}
 }
 
@@ -141,6 +146,7 @@ func (s *spool) countBatches(sign int64, counted ...batchInfo) {
 func (s *spool) countBytes(sign int64, counted ...batchInfo) {
 	s.scheduleProgress()
 	for _, batch := range counted {
+		s.addPayloadReferences(batch.payloadID, sign)
 		s.bytes += sign * int64(batch.bytes)
 		s.usage.UsedBytes += sign * int64(batch.bytes)
 		if s.maxBatchBytes = max(s.maxBatchBytes, int64(batch.bytes)); s.usage.UsedBytes == 0 {

@@ -11,6 +11,7 @@ import (
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
 	"furrow.example/furrow/internal/node/dataplane/spool/spoolpb"
 	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/task"
 )
 
 // formatVersion is the version of all records of a spool. A spool of an unknown version is held, and left unchanged.
@@ -38,6 +39,8 @@ const (
 	usedTargetStream
 	// damageCountStream has Service.damageCount as a varint, at index 0.
 	damageCountStream
+	// payloadStream has one stream for each Batch.PayloadId. See payloads.go.
+	payloadStream
 )
 
 const (
@@ -81,7 +84,9 @@ func (s *spool) deleteProducer(name string) {
 // writeBatch adds batch, which it may modify. number is at least nextBatch.
 func (s *spool) writeBatch(number uint64, batch *spoolpb.Batch) {
 	stream, index := nameStream(s.id, batchStream), number<<chunkBits
-	if first := batch.Messages[0]; len(first.Payload) > chunkBytes {
+	if first := batch.Messages[0]; len(first.Payload) > task.MaxInlineBytes {
+		s.detachPayload(batch)
+	} else if len(first.Payload) > chunkBytes {
 		for offset, chunk := range slices.Collect(slices.Chunk(first.Payload, chunkBytes)) {
 			s.env.Store.Put(stream, index+1+uint64(offset), chunk)
 		}
@@ -91,7 +96,7 @@ func (s *spool) writeBatch(number uint64, batch *spoolpb.Batch) {
 	s.addBatch(number, batch)
 }
 
-// readBatch returns nil if any record of the batch is damaged.
+// readBatch returns nil if any record of the batch is damaged. It does not read a payload that has its own stream.
 func (s *spool) readBatch(number uint64) *spoolpb.Batch {
 	stream, index := nameStream(s.id, batchStream), number<<chunkBits
 	batch := readRecord[spoolpb.Batch](s.env.Store, stream, index)
@@ -194,6 +199,9 @@ func (s *spool) loadBatches() {
 
 // handleDamage rewrites the records that are also in memory. The uploader reports a damaged batch when it reaches it.
 func (s *Service) handleDamage(stream platform.Stream, index uint64) {
+	if stream.ID[1] == payloadStream {
+		s.handlePayloadDamage(stream.ID[2])
+	}
 	if stream.ID[1] == damageCountStream {
 		s.writeDamageCount()
 		return

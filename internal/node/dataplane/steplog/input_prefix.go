@@ -99,6 +99,9 @@ func (a *Appender) removeInputPrefix(content *steplogpb.Record) {
 			return
 		}
 		if rest, found := bytes.CutPrefix(published.Payload, a.prefix.Data); found {
+			if len(rest) < len(a.prefix.Data) { // The record then does not retain the whole payload until it has committed.
+				rest = bytes.Clone(rest)
+			}
 			published.Payload, published.PrefixBytes = rest, uint32(len(a.prefix.Data))
 		}
 		a.DiscardInputPrefix()

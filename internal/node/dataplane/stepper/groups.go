@@ -15,7 +15,7 @@ import (
 // its own, and the log does not record groups.
 
 // maxGroupBytes replaces executor.MaxBatchBytes for a task with a batch function, whose inputs are often images.
-const maxGroupBytes = task.MaxMessageBytes
+const maxGroupBytes = 16 << 20
 
 // With a backlog, a call of such a task lasts groupTimeFactor times targetBatchTime, because its model is idle between two calls.
 const groupTimeFactor = 6

@@ -35,6 +35,9 @@ const (
 const (
 	// SpoolServiceSpoolProcedure is the fully-qualified name of the SpoolService's Spool RPC.
 	SpoolServiceSpoolProcedure = "/furrow.v1.SpoolService/Spool"
+	// SpoolServiceStageSpoolPayloadProcedure is the fully-qualified name of the SpoolService's
+	// StageSpoolPayload RPC.
+	SpoolServiceStageSpoolPayloadProcedure = "/furrow.v1.SpoolService/StageSpoolPayload"
 	// SpoolServiceListSpoolsProcedure is the fully-qualified name of the SpoolService's ListSpools RPC.
 	SpoolServiceListSpoolsProcedure = "/furrow.v1.SpoolService/ListSpools"
 	// SpoolServiceReleaseSpoolProcedure is the fully-qualified name of the SpoolService's ReleaseSpool
@@ -58,6 +61,8 @@ type SpoolServiceClient interface {
 	// Spool returns when all of its messages are fsynced on this one node. They are not acknowledged yet. Repeat a request
 	// only on the same node. Without messages, it reads the counts of a producer.
 	Spool(context.Context, *connect.Request[v1.SpoolRequest]) (*connect.Response[v1.SpoolResponse], error)
+	// StageSpoolPayload writes a range of a large payload to this node's disk, ahead of the Spool that names it.
+	StageSpoolPayload(context.Context, *connect.Request[v1.StagePayloadRequest]) (*connect.Response[v1.StagePayloadResponse], error)
 	// ListSpools lists the spools of all nodes that this node reaches.
 	ListSpools(context.Context, *connect.Request[v1.ListSpoolsRequest]) (*connect.Response[v1.ListSpoolsResponse], error)
 	// ReleaseSpool uploads a held spool of this node to the pipeline that now has the name of its own.
@@ -87,6 +92,12 @@ func NewSpoolServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+SpoolServiceSpoolProcedure,
 			connect.WithSchema(spoolServiceMethods.ByName("Spool")),
+			connect.WithClientOptions(opts...),
+		),
+		stageSpoolPayload: connect.NewClient[v1.StagePayloadRequest, v1.StagePayloadResponse](
+			httpClient,
+			baseURL+SpoolServiceStageSpoolPayloadProcedure,
+			connect.WithSchema(spoolServiceMethods.ByName("StageSpoolPayload")),
 			connect.WithClientOptions(opts...),
 		),
 		listSpools: connect.NewClient[v1.ListSpoolsRequest, v1.ListSpoolsResponse](
@@ -131,6 +142,7 @@ func NewSpoolServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 // spoolServiceClient implements SpoolServiceClient.
 type spoolServiceClient struct {
 	spool               *connect.Client[v1.SpoolRequest, v1.SpoolResponse]
+	stageSpoolPayload   *connect.Client[v1.StagePayloadRequest, v1.StagePayloadResponse]
 	listSpools          *connect.Client[v1.ListSpoolsRequest, v1.ListSpoolsResponse]
 	releaseSpool        *connect.Client[v1.ReleaseSpoolRequest, v1.ReleaseSpoolResponse]
 	discardSpool        *connect.Client[v1.DiscardSpoolRequest, v1.DiscardSpoolResponse]
@@ -142,6 +154,11 @@ type spoolServiceClient struct {
 // Spool calls furrow.v1.SpoolService.Spool.
 func (c *spoolServiceClient) Spool(ctx context.Context, req *connect.Request[v1.SpoolRequest]) (*connect.Response[v1.SpoolResponse], error) {
 	return c.spool.CallUnary(ctx, req)
+}
+
+// StageSpoolPayload calls furrow.v1.SpoolService.StageSpoolPayload.
+func (c *spoolServiceClient) StageSpoolPayload(ctx context.Context, req *connect.Request[v1.StagePayloadRequest]) (*connect.Response[v1.StagePayloadResponse], error) {
+	return c.stageSpoolPayload.CallUnary(ctx, req)
 }
 
 // ListSpools calls furrow.v1.SpoolService.ListSpools.
@@ -179,6 +196,8 @@ type SpoolServiceHandler interface {
 	// Spool returns when all of its messages are fsynced on this one node. They are not acknowledged yet. Repeat a request
 	// only on the same node. Without messages, it reads the counts of a producer.
 	Spool(context.Context, *connect.Request[v1.SpoolRequest]) (*connect.Response[v1.SpoolResponse], error)
+	// StageSpoolPayload writes a range of a large payload to this node's disk, ahead of the Spool that names it.
+	StageSpoolPayload(context.Context, *connect.Request[v1.StagePayloadRequest]) (*connect.Response[v1.StagePayloadResponse], error)
 	// ListSpools lists the spools of all nodes that this node reaches.
 	ListSpools(context.Context, *connect.Request[v1.ListSpoolsRequest]) (*connect.Response[v1.ListSpoolsResponse], error)
 	// ReleaseSpool uploads a held spool of this node to the pipeline that now has the name of its own.
@@ -204,6 +223,12 @@ func NewSpoolServiceHandler(svc SpoolServiceHandler, opts ...connect.HandlerOpti
 		SpoolServiceSpoolProcedure,
 		svc.Spool,
 		connect.WithSchema(spoolServiceMethods.ByName("Spool")),
+		connect.WithHandlerOptions(opts...),
+	)
+	spoolServiceStageSpoolPayloadHandler := connect.NewUnaryHandler(
+		SpoolServiceStageSpoolPayloadProcedure,
+		svc.StageSpoolPayload,
+		connect.WithSchema(spoolServiceMethods.ByName("StageSpoolPayload")),
 		connect.WithHandlerOptions(opts...),
 	)
 	spoolServiceListSpoolsHandler := connect.NewUnaryHandler(
@@ -246,6 +271,8 @@ func NewSpoolServiceHandler(svc SpoolServiceHandler, opts ...connect.HandlerOpti
 		switch r.URL.Path {
 		case SpoolServiceSpoolProcedure:
 			spoolServiceSpoolHandler.ServeHTTP(w, r)
+		case SpoolServiceStageSpoolPayloadProcedure:
+			spoolServiceStageSpoolPayloadHandler.ServeHTTP(w, r)
 		case SpoolServiceListSpoolsProcedure:
 			spoolServiceListSpoolsHandler.ServeHTTP(w, r)
 		case SpoolServiceReleaseSpoolProcedure:
@@ -269,6 +296,10 @@ type UnimplementedSpoolServiceHandler struct{}
 
 func (UnimplementedSpoolServiceHandler) Spool(context.Context, *connect.Request[v1.SpoolRequest]) (*connect.Response[v1.SpoolResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("furrow.v1.SpoolService.Spool is not implemented"))
+}
+
+func (UnimplementedSpoolServiceHandler) StageSpoolPayload(context.Context, *connect.Request[v1.StagePayloadRequest]) (*connect.Response[v1.StagePayloadResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("furrow.v1.SpoolService.StageSpoolPayload is not implemented"))
 }
 
 func (UnimplementedSpoolServiceHandler) ListSpools(context.Context, *connect.Request[v1.ListSpoolsRequest]) (*connect.Response[v1.ListSpoolsResponse], error) {

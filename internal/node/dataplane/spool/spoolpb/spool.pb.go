@@ -620,6 +620,8 @@ type Batch struct {
 	Messages []*proxypb.Message `protobuf:"bytes,5,rep,name=messages,proto3" json:"messages,omitempty"`
 	// If not 0, there is one message, whose payload of this size is stored in further records.
 	ExternalPayloadBytes uint32 `protobuf:"varint,6,opt,name=external_payload_bytes,json=externalPayloadBytes,proto3" json:"external_payload_bytes,omitempty"`
+	// If not 0, there is one message, which has staged_bytes. Its payload is in the node's stream with this id.
+	PayloadId uint64 `protobuf:"fixed64,240,opt,name=payload_id,json=payloadId,proto3" json:"payload_id,omitempty"`
 	// See furrow.v1.SpoolRequest.may_repeat.
 	MayRepeat bool `protobuf:"varint,7,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
 	// See furrow.v1.SpoolRequest.is_appending.
@@ -698,6 +700,13 @@ func (x *Batch) GetMessages() []*proxypb.Message {
 func (x *Batch) GetExternalPayloadBytes() uint32 {
 	if x != nil {
 		return x.ExternalPayloadBytes
+	}
+	return 0
+}
+
+func (x *Batch) GetPayloadId() uint64 {
+	if x != nil {
+		return x.PayloadId
 	}
 	return 0
 }
@@ -783,14 +792,16 @@ const file_furrow_spool_v1_spool_proto_rawDesc = "" +
 	"\x12uncertain_sequence\x18\t \x01(\x04R\x11uncertainSequence\x12$\n" +
 	"\rpending_count\x18\xdc\x01 \x01(\x04R\fpendingCount\x12 \n" +
 	"\vlast_output\x18\xdd\x01 \x01(\x04R\n" +
-	"lastOutput\"\x98\x03\n" +
+	"lastOutput\"\xb8\x03\n" +
 	"\x05Batch\x12/\n" +
 	"\x06target\x18\x01 \x01(\v2\x17.furrow.spool.v1.TargetR\x06target\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12+\n" +
 	"\x11unix_milliseconds\x18\x03 \x01(\x03R\x10unixMilliseconds\x125\n" +
 	"\bproducer\x18\x04 \x01(\v2\x19.furrow.spool.v1.ProducerR\bproducer\x124\n" +
 	"\bmessages\x18\x05 \x03(\v2\x18.furrow.proxy.v1.MessageR\bmessages\x124\n" +
-	"\x16external_payload_bytes\x18\x06 \x01(\rR\x14externalPayloadBytes\x12\x1d\n" +
+	"\x16external_payload_bytes\x18\x06 \x01(\rR\x14externalPayloadBytes\x12\x1e\n" +
+	"\n" +
+	"payload_id\x18\xf0\x01 \x01(\x06R\tpayloadId\x12\x1d\n" +
 	"\n" +
 	"may_repeat\x18\a \x01(\bR\tmayRepeat\x12!\n" +
 	"\fis_appending\x18\b \x01(\bR\visAppending\x12*\n" +

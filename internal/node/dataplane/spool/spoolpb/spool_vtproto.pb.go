@@ -589,6 +589,14 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PayloadId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PayloadId))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x81
+	}
 	if len(m.RepeatedIndexes) > 0 {
 		var pksize2 int
 		for _, num := range m.RepeatedIndexes {
@@ -954,6 +962,9 @@ func (m *Batch) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.PayloadId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2583,6 +2594,16 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RepeatedIndexes", wireType)
 			}
+		case 240:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PayloadId", wireType)
+			}
+			m.PayloadId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PayloadId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
