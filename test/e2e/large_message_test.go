@@ -35,7 +35,7 @@ const largePythonClient = `import hashlib, sys
 from furrow.client import Client
 
 image = open(sys.argv[2], "rb").read()
-client = Client()
+client = Client.from_config()
 with client.open_producer("images", name="python") as producer:
     producer.publish_all([("", b"before"), ("", image), ("", b"after")])
 with client.open_spool("images", address=sys.argv[1]) as spool:

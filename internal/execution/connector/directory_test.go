@@ -133,7 +133,7 @@ func TestDirectorySourceDeletesOnlyAcknowledgedContent(t *testing.T) {
 	f.requireNoOutput()
 	require.NoFileExists(t, f.camera+"/b")
 	require.FileExists(t, f.camera+"/huge")
-	require.Equal(t, []string{"huge=furrow.too_large:16777217"}, f.deadLetters)
+	require.Equal(t, []string{"huge=furrow.too_large:268435457"}, f.deadLetters)
 	names, _ := f.entries.ListNames("")
 	require.Equal(t, []string{"huge"}, names)
 	f.writeFiles("1", "a")

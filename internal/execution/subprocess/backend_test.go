@@ -195,11 +195,11 @@ func TestTaskOfVersion1ReceivesNoChecksumRequest(t *testing.T) {
 }
 
 func TestOversizedResultIsRefusedByItsHeader(t *testing.T) {
-	b := createBackend(t, "sh", "-c", `printf 's\6\0\0\0\1\0\0\0\0\0p\0\0\0\20' >&3; sleep 600`)
+	b := createBackend(t, "sh", "-c", `printf 's\6\0\0\0\1\0\0\0\0\0p\0\0\0\40' >&3; sleep 600`)
 	_, err := b.Start()
 	require.NoError(t, err)
 	_, err = processSteps(b, newStep("a"))
-	require.ErrorContains(t, err, "step of 268435456 bytes exceeds the limit")
+	require.ErrorContains(t, err, "step of 536870912 bytes exceeds the limit")
 }
 
 func TestStartErrorNamesItsCause(t *testing.T) {
