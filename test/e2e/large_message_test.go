@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -40,14 +41,13 @@ with client.open_producer("images", name="python") as producer:
     producer.publish_all([("", b"before"), ("", image), ("", b"after")])
 with client.open_spool("images", address=sys.argv[1]) as spool:
     spool.spool_all([("", b"spooled"), ("", image)])
-with client.open_consumer("images", "reader") as consumer:
-    count = 0
-    while count < 5:
-        results = consumer.fetch(wait_seconds=10)
-        for result in results:
-            print(hashlib.sha256(result.payload).hexdigest())
-        count += len(results)
-        consumer.acknowledge(results)
+consumer, count = client.create_consumer("images", "reader"), 0
+while count < 5:
+    results = consumer.fetch(wait_seconds=10)
+    for result in results:
+        print(hashlib.sha256(result.payload).hexdigest())
+    count += len(results)
+    consumer.acknowledge(results)
 `
 
 func TestLargeMessagesCrossEveryClient(t *testing.T) {
@@ -70,7 +70,7 @@ func TestLargeMessagesCrossEveryClient(t *testing.T) {
 	c.requireLargeResults("images", []string{image, image})
 
 	python := exec.CommandContext(t.Context(), "python3", "-c", largePythonClient, c.nodes[0].APIAddress, path)
-	python.Env = append(c.newCommand(t.Context()).Env, "PYTHONPATH=../../sdk/python")
+	python.Env = slices.Concat(c.newCommand(t.Context()).Env, []string{"PYTHONPATH=../../sdk/python"})
 	output, err := python.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	var expected strings.Builder

@@ -43,7 +43,7 @@ func (o *codeOperator) newCalls(batch []*Step, limit executor.BatchLimit) []exec
 	calls := make([]executor.Step, len(batch))
 	wallTime := time.Unix(0, o.Env.Clock.WallTime().UnixNano()).UTC() // As a replay will see it.
 	token, ballot, readers := o.token.useToken(), o.Log.Ballot(), o.Router.ListReaders()
-	hasProtocol4 := o.Env.Control.State().HasProtocol4()
+	hasProtocol4 := spec.IsPerNode(o.Env.GetStage()) || o.Env.Control.State().HasProtocol4() // A per-node task has an empty control state.
 	for index, pending := range batch {
 		calls[index] = executor.Step{Message: pending.Message, Time: wallTime, Seed: o.Env.Random.Uint64(), Epoch: token, Ballot: ballot, Readers: readers}
 		calls[index].IsRepetition, calls[index].HasProtocol3Limits = pending.isRepetition, !hasProtocol4
