@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -262,7 +263,7 @@ func (p *resultPrinter) printResult(result client.Result) (err error) {
 		err = p.output.Flush()
 	}
 	if err == nil {
-		_, err = p.output.Write(append(append(p.output.AvailableBuffer(), line...), '\n'))
+		_, err = p.output.Write(append(append(slices.Grow(p.output.AvailableBuffer(), len(line)+1), line...), '\n'))
 		p.printedBytes += int64(len(line)) + 1
 	}
 	return err
