@@ -25,6 +25,8 @@ const (
 	memoryBudgetBytes = 52 << 20
 	// A live heap above largeHeapBytes leaves too little of the budget for garbage. At twice that size the limit no longer has an effect.
 	largeHeapBytes = 32 << 20
+	// minLargeGarbageBytes is the least garbage that a heap of mostly pointerless bytes may have.
+	minLargeGarbageBytes = 24 << 20
 	// busyGarbageBytes keeps highGCPercent from multiplying a heap that holds large messages.
 	busyGarbageBytes = 128 << 20
 
@@ -89,6 +91,8 @@ func (p *collectorPolicy) chooseSettings(sample heapSample) (percent int, limitB
 		return highGCPercent, usedBytes + max(sample.liveBytes, busyGarbageBytes)
 	}
 	garbageBytes := max(sample.liveBytes/2, 2*(sample.liveBytes-largeHeapBytes))
+	// A collection takes no longer for a large payload, which has no pointers.
+	garbageBytes = min(garbageBytes, max(minLargeGarbageBytes, 2*(sample.liveBytes-sample.pointerlessBytes), sample.liveBytes/8))
 	extraBytes := int64(max(0, p.excessTime-toleratedExcessTime)/excessTimePerMiB) << 20
 	if percent = highGCPercent; sample.liveBytes > largeHeapBytes {
 		percent = defaultGCPercent
@@ -100,6 +104,8 @@ type heapSample struct {
 	time time.Time
 	// allocatedBytes is cumulative, and excludes diskReadBytes.
 	allocatedBytes, liveBytes int64
+	// pointerlessBytes is a lower bound of the part of liveBytes that the collector does not scan.
+	pointerlessBytes int64
 	// overheadBytes is the stacks and the runtime's metadata, which count toward the memory limit.
 	overheadBytes int64
 	// collectorTime is cumulative, and the mean over the runtime's processors.
@@ -116,15 +122,17 @@ func readHeapSample() heapSample {
 		{Name: "/memory/classes/heap/free:bytes"},
 		{Name: "/memory/classes/heap/released:bytes"},
 		{Name: "/cpu/classes/gc/total:cpu-seconds"},
+		{Name: "/gc/scan/heap:bytes"},
 	}
 	metrics.Read(samples)
 	getValue := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
 	heapBytes := getValue(3) + getValue(4) + getValue(5) + getValue(6)
 	return heapSample{
-		time:           time.Now(),
-		allocatedBytes: getValue(0) - diskReadBytes.Load(),
-		liveBytes:      getValue(1),
-		overheadBytes:  getValue(2) - heapBytes,
-		collectorTime:  time.Duration(samples[7].Value.Float64()*float64(time.Second)) / time.Duration(runtime.GOMAXPROCS(0)),
+		time:             time.Now(),
+		allocatedBytes:   getValue(0) - diskReadBytes.Load(),
+		liveBytes:        getValue(1),
+		pointerlessBytes: max(0, getValue(1)-getValue(8)),
+		overheadBytes:    getValue(2) - heapBytes,
+		collectorTime:    time.Duration(samples[7].Value.Float64()*float64(time.Second)) / time.Duration(runtime.GOMAXPROCS(0)),
 	}
 }

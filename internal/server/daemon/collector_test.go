@@ -20,6 +20,12 @@ func TestSmallHeapMayFillTheBudgetWithGarbage(t *testing.T) {
 	require.InDelta(t, limitBytes, liveBytes+liveBytes*percent/100, 4<<20)
 }
 
+func TestLargePayloadsDoNotRaiseTheAllowedGarbage(t *testing.T) {
+	const liveBytes = 72 << 20
+	_, limitBytes := new(collectorPolicy).chooseSettings(heapSample{liveBytes: liveBytes, pointerlessBytes: 64 << 20})
+	require.EqualValues(t, liveBytes+minLargeGarbageBytes, limitBytes)
+}
+
 func TestOnlySustainedAllocationRaisesGCPercent(t *testing.T) {
 	var policy collectorPolicy
 	sample := heapSample{liveBytes: 2 * largeHeapBytes}
