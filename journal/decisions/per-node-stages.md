@@ -33,14 +33,16 @@ After a loss, all outputs of the pipeline on that node are held. A task that has
 
 ## Measurements
 
-**Rate.** `go test ./test/e2e -run XXX -bench PerNodeRate -benchtime 1x` sends 400,000 messages of 32 bytes through one stage. Three nodes and the client shared two cores
-of a busy host. The per-node figure includes the upload and a local consumer. Thousands of messages a second, in three alternating runs:
+**Rate.** `go test ./test/e2e -run XXX -bench 'PerNodeRate|TaskRate' -benchtime 400000x` sends messages of 32 bytes through one stage. Three nodes and the client shared two cores
+of a busy host. The per-node figure includes the upload and a local consumer. Thousands of messages a second, in two series of three alternating runs:
 
 | Code | Per node | Replicated |
 | --- | --- | --- |
-| In process | 126, 109, 130 | 97, 109, 128 |
-| Python | 25.0, 26.3, 31.4 | 27.6, 29.7, 29.4 |
-| Python, keyed | 23.4, 26.1, 27.1 | 26.4, 26.7, 29.2 |
+| In process | 126, 109, 130; 125, 116, 155 | 97, 109, 128; 127, 130, 148 |
+| Python | 25.0, 26.3, 31.4; 32.2, 28.0, 29.4 | 27.6, 29.7, 29.4; 34.9, 32.8, 38.4 |
+| Python, keyed | 23.4, 26.1, 27.1; 25.9, 26.4, 34.8 | 26.4, 26.7, 29.2; 27.8, 27.8, 29.7 |
+
+The aim was at least the replicated rate. The medians are 2% lower in process, and 6 to 8% lower in Python. The upload and the collector share the two cores with the task.
 
 The first version reached 60 against 118 in process. Larger fetches by the local consumer gave 101. Larger batches gave 78 to 132, depending on whether the collector was on the
 same node: it logged one step for each uploaded message. It now logs consecutive uploads of a node as one step.
