@@ -66,11 +66,11 @@ func printPerNodeStages(command *cobra.Command, stages []*furrowv1.PerNodeStatus
 	}
 	if len(tasks) > 0 {
 		command.Println()
-		header := table.Row{"per-node stage", "node", "revision", "state", "inputs", "outputs", "backlog", "to upload", "reason"}
+		header := table.Row{"per-node stage", "node", "revision", "state", "inputs", "outputs", "backlog", "to upload", "timers", "reason"}
 		printTable(command, header, tasks, func(task *furrowv1.NodeTaskStatus) table.Row {
 			return table.Row{
 				task.GetStage(), task.GetNode(), task.GetRevision(), task.GetState(), task.GetInputCount(), task.GetOutputCount(),
-				task.GetBacklogCount(), task.GetSpooledOutputCount(), task.GetReason(),
+				task.GetBacklogCount(), task.GetSpooledOutputCount(), task.GetTimerCount(), task.GetReason(),
 			}
 		})
 	}
