@@ -12,6 +12,9 @@ after all older unacknowledged messages. The source drops a run of `DUP` packets
 deletes the history, reconnects, and keeps everything. After a second without a message and an answered ping, it logs the deletion of the history, and then acknowledges the last one.
 A new session is subscribed only after the deletion of the old history has committed.
 
+Other brokers needed three more rules. RabbitMQ 4.2 numbers each connection's messages from 1, against the protocol, so a run from id 1 is kept if its first content recurs.
+Mochi 2.7.9 refuses a subscription whose packet id it uses itself, so that is repeated. The hashes include the task's id, so an imported history matches nothing.
+
 **Rejected.**
 
 | Option | Reason |

@@ -30,7 +30,8 @@ type fixture struct {
 	secrets map[string]string
 	backend executor.Backend
 	// settings has the keys of the stage, in YAML.
-	settings string
+	settings   string
+	pipelineID ident.PipelineID
 
 	// entries has the committed state of a source, and tokens the steps whose callbacks have yet to run.
 	entries executor.EntryOverlay
@@ -43,7 +44,7 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{t: t, secrets: map[string]string{
+	f := &fixture{t: t, pipelineID: 1, secrets: map[string]string{
 		"password": servers.Password,
 	}}
 	f.config = Config{NodeName: "drone7", OpenOutput: func(_ ident.TaskID, stream string) io.WriteCloser { return f.logs.OpenOutput(0, stream) }}
@@ -65,7 +66,7 @@ func (f *fixture) startBackend(format string, arguments ...any) {
 	for key, name := range maps.Clone(secrets) {
 		secrets[key] = f.secrets[name]
 	}
-	f.backend, f.tokens, f.wakeups = NewFactory(f.config, nil)(ident.NewTaskID(1, 1, 0), file.Pipeline), nil, make(chan struct{}, 1)
+	f.backend, f.tokens, f.wakeups = NewFactory(f.config, nil)(ident.NewTaskID(f.pipelineID, 1, 0), file.Pipeline), nil, make(chan struct{}, 1)
 	_, err = f.backend.Start()
 	require.NoError(f.t, err)
 	f.wakeups <- struct{}{}

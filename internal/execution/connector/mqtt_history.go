@@ -26,7 +26,7 @@ const (
 // has committed. The broker cannot reuse that id, and starts the next connection with all unacknowledged messages in their
 // order. Those up to the withheld one are thus repetitions, and all later ones are new.
 type packetHistory struct {
-	// sessionName is a part of each hash, so that no message of another session matches.
+	// sessionName is a part of each hash, so that no message of another session matches, and no imported history.
 	sessionName string
 	// steps has the last receiveMaximum messages or more, without those of current.
 	steps       []historyStep
@@ -86,6 +86,10 @@ func (h *packetHistory) matchMessage(message *paho.Publish) (isMatch bool, repea
 		}
 	}
 	if !message.Duplicate() || offset < 0 || !bytes.HasPrefix(h.expected[offset:], packet) {
+		return false, nil
+	}
+	// A broker such as RabbitMQ numbers the messages of each connection from 1. This may then be a later message with equal content.
+	if len(h.repeatedIDs) == 0 && message.PacketID == 1 && bytes.Contains(h.expected[offset+packetBytes:], packet[2:]) {
 		return false, nil
 	}
 	if h.expected, h.repeatedIDs = h.expected[offset+packetBytes:], append(h.repeatedIDs, message.PacketID); !h.isMatching() {

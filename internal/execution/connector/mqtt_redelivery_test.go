@@ -14,21 +14,24 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// reusingBroker has one session, and gives each message the lowest free packet id.
+// reusingBroker has one session, and gives each message the lowest free packet id from firstID.
 type reusingBroker struct {
 	mutex          sync.Mutex
 	conn           net.Conn
 	unacknowledged []*packets.Publish
+	firstID        uint16
 	hasSession     bool
 	// isIgnoring makes the broker lose all packets of the present connection.
 	isIgnoring bool
+	// subscriptionCodes has the reasons for which the next subscriptions fail.
+	subscriptionCodes []byte
 }
 
 func startReusingBroker(t *testing.T) (*reusingBroker, *fixture) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
-	b, f := &reusingBroker{}, newFixture(t)
+	b, f := &reusingBroker{firstID: 2}, newFixture(t)
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			for packet, err := packets.ReadPacket(conn); err == nil && packet.Type != packets.DISCONNECT; packet, err = packets.ReadPacket(conn) {
@@ -60,7 +63,11 @@ func (b *reusingBroker) handlePacket(conn net.Conn, packet *packets.ControlPacke
 			_, _ = message.WriteTo(conn)
 		}
 	case *packets.Subscribe:
-		_, _ = (&packets.Suback{PacketID: content.PacketID, Reasons: []byte{1}, Properties: &packets.Properties{}}).WriteTo(conn)
+		codes := []byte{packets.SubackGrantedQoS1}
+		if len(b.subscriptionCodes) > 0 {
+			codes, b.subscriptionCodes = b.subscriptionCodes, b.subscriptionCodes[1:]
+		}
+		_, _ = (&packets.Suback{PacketID: content.PacketID, Reasons: codes[:1], Properties: &packets.Properties{}}).WriteTo(conn)
 	case *packets.Pingreq:
 		_, _ = (&packets.Pingresp{}).WriteTo(conn)
 	case *packets.Puback:
@@ -72,7 +79,7 @@ func (b *reusingBroker) publishMessages(payloads ...string) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for _, payload := range payloads {
-		message := &packets.Publish{PacketID: 1, QoS: 1, Topic: "t", Payload: []byte(payload), Properties: &packets.Properties{}}
+		message := &packets.Publish{PacketID: b.firstID, QoS: 1, Topic: "t", Payload: []byte(payload), Properties: &packets.Properties{}}
 		for slices.ContainsFunc(b.unacknowledged, func(other *packets.Publish) bool { return other.PacketID == message.PacketID }) {
 			message.PacketID++
 		}
@@ -163,4 +170,61 @@ func TestIdleMQTTSourceAcknowledgesItsLastMessageOnlyOnAWorkingConnection(t *tes
 	})
 	require.Empty(t, f.outputs)
 	require.Eventually(t, func() bool { return broker.countUnacknowledged() == 0 }, waitTimeout, time.Millisecond)
+}
+
+func TestMQTTSourceKeepsWaitingWhileItsSubscriptionIsRefused(t *testing.T) {
+	t.Parallel()
+	broker, f := startReusingBroker(t)
+	broker.publishMessages("1")
+	f.requireOutputs("t=1")
+	broker.update(func() { broker.subscriptionCodes = slices.Repeat([]byte{packets.SubackNotauthorized}, 3) })
+	f.startBackend("")
+	f.requireRetry("0x87", f.pollUntil(func(err error) bool {
+		f.runCallbacks()
+		return err != nil
+	}))
+	f.requireRetry("0x87", f.poll()) // A successful poll would end the status waiting, and the backoff.
+	f.requireRetry("0x87", f.poll())
+	f.awaitSubscription()
+	broker.publishMessages("2")
+	f.requireOutputs("t=2")
+}
+
+func TestMQTTSourceRepeatsASubscriptionWhosePacketIDIsInUse(t *testing.T) {
+	t.Parallel()
+	broker, f := startReusingBroker(t)
+	broker.update(func() { broker.subscriptionCodes = []byte{packets.SubackPacketIdentifierinuse} })
+	f.startBackend("")
+	require.NoError(t, f.poll())
+}
+
+func TestMQTTSourceIgnoresTheImportedHistoryOfAnotherPipeline(t *testing.T) {
+	t.Parallel()
+	broker, f := startReusingBroker(t)
+	f.startBackend("%s", strings.Replace(f.settings, "topics:", "client_id: shared, topics:", 1))
+	f.awaitSubscription()
+	broker.publishMessages("open")
+	f.requireOutputs("t=open")
+	f.stopBackend()
+	broker.update(func() { broker.unacknowledged = nil }) // The first pipeline has continued after the export.
+	broker.publishMessages("open", "last")
+	f.pipelineID++
+	f.startBackend("")
+	_ = f.pollUntil(func(error) bool { return slices.Contains(f.outputs, "t=last") })
+	require.Equal(t, []string{"t=open", "t=last"}, f.outputs)
+}
+
+func TestMQTTSourceKeepsEqualMessagesThatItsBrokerRenumbers(t *testing.T) {
+	t.Parallel()
+	broker, f := startReusingBroker(t)
+	broker.update(func() { broker.firstID = 1 })
+	broker.publishMessages("open", "open")
+	f.requireOutputs("t=open", "t=open")
+	f.runCallbacks()
+	f.stopBackend()
+	broker.update(func() { broker.unacknowledged[0].PacketID = 1 }) // As RabbitMQ does for each connection.
+	broker.publishMessages("open", "last")
+	f.startBackend("")
+	_ = f.pollUntil(func(error) bool { return slices.Contains(f.outputs, "t=last") })
+	require.Contains(t, f.outputs, "t=open")
 }

@@ -2,6 +2,7 @@ package connector
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -23,7 +24,11 @@ const (
 	firstTopicLine = 2
 	// retainOnNewSubscription keeps a reconnection from repeating retained messages.
 	retainOnNewSubscription = 1
+	// resubscribeDelay follows the refusal of a packet id. Some brokers count their own unacknowledged messages against it.
+	resubscribeDelay = 100 * time.Millisecond
 )
+
+var errSubscription = errors.New("subscribe")
 
 // mqttSource receives with QoS 1 in a session that outlasts its connections and owners.
 type mqttSource struct {
@@ -35,6 +40,8 @@ type mqttSource struct {
 	// subscribed ends when the connection has the current topics. startSubscription is nil once it has been called or scheduled.
 	subscribed        context.Context
 	startSubscription func() error
+	// hasSubscriptionFailed means that this has ended the last connection.
+	hasSubscriptionFailed bool
 	// session has the lines that sessionEntry should have, and storedSession those that it has.
 	session, storedSession []string
 	history                packetHistory
@@ -47,7 +54,7 @@ func newMQTTSource(i *instance, settings *furrowv1.MqttSource) (source, error) {
 	}
 	s := &mqttSource{mqttBroker: broker, settings: settings}
 	s.session = []string{s.address, s.selectClientID()}
-	s.history.sessionName = strings.Join(s.session, "\n") + "\n"
+	s.history.sessionName = fmt.Sprintln(s.id, s.session)
 	for _, topic := range settings.Topics {
 		s.session = append(s.session, s.replaceNode(topic))
 	}
@@ -94,6 +101,7 @@ func (s *mqttSource) poll(step *sourceStep) error {
 		step.wake()
 	} else if endError != nil {
 		s.close()
+		s.hasSubscriptionFailed = errors.Is(endError, errSubscription)
 		return endError
 	}
 	return nil
@@ -134,7 +142,6 @@ func (s *mqttSource) deleteHistory() (hasEndedConnection bool) {
 	return true
 }
 
-// openSession returns with the first message if that precedes the reply to the subscription, which may wait behind a backlog.
 func (s *mqttSource) openSession(wake func()) error {
 	queue := newMQTTQueue()
 	connection, err := s.connect(&paho.Connect{ClientID: s.session[clientIDLine], Properties: &paho.ConnectProperties{
@@ -162,20 +169,38 @@ func (s *mqttSource) openSession(wake func()) error {
 	}
 	s.connection, s.queue, s.acknowledger, s.subscribed = connection, queue, newMQTTAcknowledger(connection, wake), subscribed
 	context.AfterFunc(connection.ended, wake)
+	s.history.startConnection()
 	// A new session starts its packet ids again. It must get no message while a successor could match that with the history.
-	if s.history.startConnection(); !s.history.isEmpty() {
+	if !s.history.isEmpty() && (!s.hasSubscriptionFailed || !connection.reply.SessionPresent) {
 		if s.startSubscription = startSubscription; !connection.reply.SessionPresent {
 			s.history.deleteMessages()
 		}
 		return nil
 	}
 	s.startSubscription, _ = nil, startSubscription()
+	return s.waitForSubscription()
+}
+
+// waitForSubscription returns with the first message if that precedes the reply, which may wait behind a backlog. After a failed
+// subscription it does not, because the task would then be waiting only for moments.
+func (s *mqttSource) waitForSubscription() error {
+	firstMessage := s.queue.firstMessage
+	if s.hasSubscriptionFailed {
+		firstMessage = nil
+	}
 	select {
-	case <-subscribed.Done():
-	case <-queue.firstMessage:
-	case <-connection.ended.Done():
+	case <-s.subscribed.Done():
+	case <-firstMessage:
+	case <-s.connection.ended.Done():
+		err := context.Cause(s.connection.ended)
+		if s.hasSubscriptionFailed = errors.Is(err, errSubscription); s.hasSubscriptionFailed {
+			s.close()
+			return err
+		}
 	case <-time.After(s.timeout):
-		connection.end(fmt.Errorf("%s has not answered the subscription within %v", s.address, s.timeout))
+		if s.hasSubscriptionFailed = false; firstMessage != nil {
+			s.connection.end(fmt.Errorf("%s has not answered the subscription within %v", s.address, s.timeout))
+		}
 	}
 	return nil
 }
@@ -187,6 +212,10 @@ func (s *mqttSource) subscribe(connection *mqttConnection, storedTopics []string
 		request.Subscriptions = append(request.Subscriptions, paho.SubscribeOptions{Topic: topic, QoS: 1, RetainHandling: retainOnNewSubscription})
 	}
 	reply, err := connection.client.Subscribe(s.ctx, request)
+	for reply != nil && slices.Contains(reply.Reasons, packets.SubackPacketIdentifierinuse) {
+		time.Sleep(resubscribeDelay)
+		reply, err = connection.client.Subscribe(s.ctx, request)
+	}
 	if reply != nil {
 		if index := slices.IndexFunc(reply.Reasons, func(code byte) bool { return code != packets.SubackGrantedQoS1 }); index >= 0 && index < len(topics) {
 			err = fmt.Errorf("%q was not granted with QoS 1: the reason is 0x%02X", topics[index], reply.Reasons[index])
@@ -197,7 +226,7 @@ func (s *mqttSource) subscribe(connection *mqttConnection, storedTopics []string
 		_, err = connection.client.Unsubscribe(s.ctx, &paho.Unsubscribe{Topics: obsolete})
 	}
 	if err != nil {
-		return fmt.Errorf("subscribe at %s: %w", s.address, err)
+		return fmt.Errorf("%w at %s: %w", errSubscription, s.address, err)
 	}
 	return nil
 }
