@@ -47,6 +47,7 @@ bug, named by its id where it has one. [Open leads](open-leads.md) are suspicion
 - [Replicated log: quorums with restarted and lost nodes](decisions/replicated-log-quorums.md)
 - [Replicated log: storage by content, and failover in two rounds](decisions/replicated-log-storage-and-failover.md)
 - [A spare follower](decisions/spare-follower.md)
+- [Replacing a reader before its verdict](decisions/anticipated-replacement.md)
 - [Taking over a task](decisions/task-takeover.md)
 
 ## Consensus, membership and placement

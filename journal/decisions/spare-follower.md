@@ -1,6 +1,6 @@
 # A spare follower
 
-Status: modeled, not built. The model is `internal/testing/logmodel/replication`; `make models` repeats every search.
+Status: modeled, not built. [A late replacement](anticipated-replacement.md) gains as much without new rules. The model is `internal/testing/logmodel/replication`; `make models` repeats every search.
 
 ## Problem
 
