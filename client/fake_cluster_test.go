@@ -54,6 +54,10 @@ type fakeCluster struct {
 	cursors       [partitionCount]uint64
 	sentCount     int
 	trimmedCount  int
+	// hasCells enables Locate. clientCell is the last one that a producer has announced, and locateCount counts the calls.
+	hasCells    bool
+	clientCell  string
+	locateCount int
 	// deletionIndexes holds the scope of each DeleteProducers.
 	deletionIndexes []uint64
 	// subscribeDelay is the time from the start of a consumer's stream to its first result.
@@ -151,7 +155,7 @@ func (n *fakeNode) Discover(
 	defer n.mutex.Unlock()
 	return connect.NewResponse(&furrowv1.DiscoverResponse{
 		IsDetached: n.isDetached.Load(), Addresses: addresses, RevokedNodes: n.revokedNodes, RequestEpoch: n.requestEpoch,
-		FailureTimeoutMs: wire.EncodeTimeScale(n.timeScale),
+		FailureTimeoutMs: wire.EncodeTimeScale(n.timeScale), HasCells: n.hasCells,
 	}), nil
 }
 
@@ -174,6 +178,7 @@ func (n *fakeNode) GetProducer(
 ) (*connect.Response[furrowv1.GetProducerResponse], error) {
 	response := &furrowv1.GetProducerResponse{}
 	n.runLocked(func() {
+		n.clientCell = request.Msg.GetClientCell()
 		for _, producers := range n.producers {
 			response.Positions = append(response.Positions, producers[request.Msg.GetProducer()])
 		}
@@ -191,6 +196,7 @@ func (n *fakeNode) PublishStream(
 	var acknowledged uint64
 	return serveFakeStream(ctx, n, stream, func(request *furrowv1.PublishStreamRequest) error {
 		n.batchCount++
+		n.clientCell = request.GetClientCell()
 		if n.receivedCount += len(request.GetMessages()); n.publishError != nil {
 			return n.publishError
 		}
@@ -302,7 +308,7 @@ func serveFakeStream[Request, Response any, ResponsePointer interface {
 		n.runLocked(func() {
 			var route *furrowv1.Route
 			if !time.Now().Before(keepaliveTime) {
-				route = &furrowv1.Route{PreferredAddress: n.nodes[n.preferredNode].address, FallbackAddress: n.nodes[2].address}
+				route = &furrowv1.Route{HasCells: n.hasCells, PreferredAddress: n.nodes[n.preferredNode].address, FallbackAddress: n.nodes[2].address}
 				route.SpareAddress, route.FailureTimeoutMs = n.spareAddress, wire.EncodeTimeScale(n.timeScale)
 				if n.prefersItself {
 					route.PreferredAddress = n.address

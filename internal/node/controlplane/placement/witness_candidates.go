@@ -19,6 +19,9 @@ const (
 	costWitnessPerMember = 4
 	// costWitnessPerHop applies beyond the cells that are adjacent to the home. Each of those then gets two members first.
 	costWitnessPerHop = 6
+	// costWitnessEndangeringCell applies to a third member in one cell. The loss of that cell would force the replacement of the
+	// set during its failovers, in the very cells that carry them.
+	costWitnessEndangeringCell = 12
 	// costWitnessVoterMajority keeps the loss of the control plane's quorum from also stopping follower replacement.
 	costWitnessVoterMajority = 100
 	// costWitnessCellMajority is no limit, because a fleet may have two cells.
@@ -112,7 +115,8 @@ func (c *witnessCandidates) chooseMembers(group witnessGroup, tasks []*controlst
 			}
 			next, cellCount := queue[0], cellCounts.CountMembers(queue[0].node.GetCell())
 			cost := next.cost + hopCosts[index] + max(zoneCounts[next.node.Zone], cellCount)*costWitnessPerMember +
-				costIf(next.isVoter && voterCount >= maxWitnessCount/2, costWitnessVoterMajority) + costIf(cellCount >= (c.count-1)/2, costWitnessCellMajority)
+				costIf(next.isVoter && voterCount >= maxWitnessCount/2, costWitnessVoterMajority) + costIf(cellCount >= (c.count-1)/2, costWitnessCellMajority) +
+				costIf(cellCount >= maxWitnessCount-maxEndangeredWitnessCount-1, costWitnessEndangeringCell)
 			if best.offer(next.node, cost, next.score); best.node == next.node {
 				bestIndex = index
 			}

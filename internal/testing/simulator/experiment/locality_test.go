@@ -18,6 +18,7 @@ const smallMeshPath = "testdata/small_mesh.yaml"
 func startSmallMesh(t *testing.T) *experiment.Experiment {
 	definition := loadScenario(t, smallMeshPath)
 	definition.Duration = 10 * time.Minute
+	definition.Seed += *seedOffset
 	e, err := experiment.Start(definition)
 	require.NoError(t, err)
 	requireAllTasksAtHome(t, e)
