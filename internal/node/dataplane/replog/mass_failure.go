@@ -15,6 +15,8 @@ const (
 	// failure timeouts.
 	massFailoverReplyCount      = 10
 	maxMassFailoverTimeoutCount = 3
+	// On a mesh they share a few cells, and take longer.
+	meshMassFailoverTimeoutCount = 6
 )
 
 // massFailureDetector lets takeovers precede copies where all nodes share the links. A node's own recovery budget cannot do
@@ -27,15 +29,19 @@ type massFailureDetector struct {
 	endTime time.Duration
 	// nextWriteTime is when sendPacedRepair may send again.
 	nextWriteTime time.Duration
+	isMesh        bool
 }
 
 // recordFailure never extends endTime, and leaves as much time between two periods, so that no repair is slowed for long.
-func (d *massFailureDetector) recordFailure(nodeCount int) {
+func (d *massFailureDetector) recordFailure(nodeCount int, isMesh bool) {
 	now, timeout := d.env.Clock.Now(), getFailureTimeout(d.env)
 	d.failureTimes = append(slices.DeleteFunc(d.failureTimes, func(earlier time.Duration) bool { return now-earlier > timeout }), now)
 	duration := min(massFailoverReplyCount*computeReplyTimeout(d.env, ""), maxMassFailoverTimeoutCount*timeout, maxTransferAllowance)
+	if isMesh {
+		duration = meshMassFailoverTimeoutCount * timeout
+	}
 	if len(d.failureTimes) >= max(minMassFailureCount, nodeCount/nodesPerMassFailure) && (d.endTime == 0 || now >= d.endTime+duration) {
-		d.endTime = now + duration
+		d.endTime, d.isMesh = now+duration, isMesh
 	}
 }
 
@@ -44,8 +50,9 @@ func (d *massFailureDetector) getPacingEnd() time.Duration {
 	return d.endTime + min(2*computeReplyTimeout(d.env, ""), getFailureTimeout(d.env))
 }
 
-func (d *massFailureDetector) isPacingRepairs() bool {
-	return d.endTime != 0 && d.env.Clock.Now() < d.getPacingEnd()
+// isPacingRepairs exempts a log with one copy, except on a mesh: there the lost cell had two copies of every log that is failing over.
+func (d *massFailureDetector) isPacingRepairs(copyCount int) bool {
+	return (copyCount > 1 || d.isMesh) && d.endTime != 0 && d.env.Clock.Now() < d.getPacingEnd()
 }
 
 // sendPacedRepair sends one write of this node per failure timeout. The least window, one per round trip on every node, would fill a cell.

@@ -86,7 +86,7 @@ func (q *repairQueue) sendRepairs(env platform.Env) {
 			return
 		}
 		log, previousBytes := queued.log, queued.log.countRepairBytes()
-		if massFailure := &log.service.massFailure; queued.copyCount > 1 && massFailure.isPacingRepairs() {
+		if massFailure := &log.service.massFailure; massFailure.isPacingRepairs(queued.copyCount) {
 			massFailure.sendPacedRepair(log)
 		} else {
 			log.sendRepair(windowBytes - q.inFlightBytes)
