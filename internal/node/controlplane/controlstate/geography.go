@@ -17,8 +17,9 @@ const (
 	minCellSeparation = 3 * time.Millisecond
 	// minSurveyCount keeps one wrong measurement from changing the placement of the whole fleet.
 	minSurveyCount = 2
-	// Every cell has minAdjacentCount adjacent ones if possible, so that no single link carries all of its standbys.
-	minAdjacentCount = 2
+	// The nearest minAdjacentCount cells count as adjacent, even those behind another. They take all tasks of a lost cell, and
+	// two alone would be full for seconds.
+	minAdjacentCount = 4
 	// MaxHopCount is the highest result of CountHops.
 	MaxHopCount = 8
 )
@@ -51,15 +52,24 @@ func (s *Survey) ListSeparateCells() []Distance {
 	return s.Distances[index:]
 }
 
-// CountHops estimates the backhaul links on a path of roundTrip. A path to an adjacent cell has the least round trip of
-// all separate cells, within a quarter. Each further link adds about half of that.
+// ListLinkedCells returns the cells that seem to be one backhaul link away: the nearest separate ones, within a quarter.
+func (s *Survey) ListLinkedCells() []Distance {
+	separate := s.ListSeparateCells()
+	if index := slices.IndexFunc(separate, func(distance Distance) bool { return distance.RoundTrip > separate[0].RoundTrip*5/4 }); index >= 0 {
+		return separate[:index]
+	}
+	return separate
+}
+
+// CountHops returns 1 for the round trip to an adjacent cell. Beyond those it estimates the backhaul links, each of which adds
+// about half of the least round trip to another cell.
 func (s *Survey) CountHops(roundTrip time.Duration) int {
 	separate := s.ListSeparateCells()
 	if len(separate) == 0 || !IsClearlyFarther(roundTrip, s.LocalRoundTrip) {
 		return 0
 	}
-	nearest := separate[0].RoundTrip
-	if roundTrip <= max(nearest*5/4, separate[min(minAdjacentCount, len(separate))-1].RoundTrip) {
+	nearest, adjacentCount := separate[0].RoundTrip, max(len(s.ListLinkedCells()), min(minAdjacentCount, len(separate)))
+	if roundTrip <= separate[adjacentCount-1].RoundTrip {
 		return 1
 	}
 	return int(min(max(2, (2*roundTrip+nearest/2)/nearest-1), MaxHopCount))
@@ -101,14 +111,15 @@ func (s *State) findDistance(from, to string) (survey *Survey, roundTrip time.Du
 	return nil, 0, false
 }
 
-// CountHops returns 0 within a cell, 1 between adjacent cells, and more between others. Without geography or a
+// CountHops returns 0 within a cell, 1 between adjacent cells, and more between others. It is symmetric. Without geography or a
 // measurement, different names count as adjacent.
 func (s *State) CountHops(from, to string) int {
 	if from == to {
 		return 0
 	}
 	if survey, roundTrip, found := s.findDistance(from, to); found && s.HasGeography() {
-		return survey.CountHops(roundTrip)
+		reverse, reverseRoundTrip, _ := s.findDistance(to, from)
+		return min(survey.CountHops(roundTrip), reverse.CountHops(reverseRoundTrip))
 	}
 	return 1
 }

@@ -40,7 +40,7 @@ func (q queueSamples) isFull(explainedDelay time.Duration, wasFull bool) bool {
 type queueMeter struct {
 	context
 	samples map[string]queueSamples
-	// turn selects the reference of each adjacent cell.
+	// turn selects the reference of each linked cell.
 	turn int
 }
 
@@ -50,15 +50,17 @@ func (m *queueMeter) recordRoundTrip(ownCell, cell string, roundTrip time.Durati
 	}
 }
 
-// reviewHops reports what the last answers show, and pings each adjacent cell again.
+// reviewHops reports what the last answers show, and pings each linked cell again.
 func (m *queueMeter) reviewHops(ownCell string) {
+	survey, found := m.state.Survey(ownCell)
+	if !found {
+		return
+	}
 	recorded, own := m.state.CellReport(ownCell), m.samples[ownCell]
 	report := controlstate.CellReport{Cell: ownCell, IsFull: own.isFull(0, recorded.IsFull)}
 	m.turn++
-	for _, cell := range m.state.ListCells() {
-		if m.state.CountHops(ownCell, cell) != 1 {
-			continue
-		}
+	for _, linked := range survey.ListLinkedCells() {
+		cell := linked.Cell
 		// A full cell at either end would delay the answers too.
 		isMasked := report.IsFull || m.state.CellReport(cell).IsFull
 		if !isMasked && m.samples[cell].isFull(slices.Max(own[:]), slices.Contains(recorded.FullLinks, cell)) {
@@ -70,7 +72,7 @@ func (m *queueMeter) reviewHops(ownCell string) {
 			delete(m.samples, cell)
 		}
 	}
-	if !report.Equal(recorded) {
+	if slices.Sort(report.FullLinks); !report.Equal(recorded) {
 		m.propose(controlstate.SetCellReport{Report: report})
 	}
 }

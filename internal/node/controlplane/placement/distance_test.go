@@ -57,7 +57,7 @@ func TestTwoCopiesAreAtHomeAndTheStandbyIsAdjacent(t *testing.T) {
 	planner.SetOwner(task.ID, owner.Member)
 	standbys := planner.ChooseStandbys(task, isNeverLost, false)
 	require.Equal(t, "3", owner.GetCell())
-	require.Contains(t, []string{"2", "4"}, c.getCell(standbys.First))
+	require.Contains(t, []string{"1", "2", "4", "5"}, c.getCell(standbys.First))
 	require.Equal(t, "3", c.getCell(standbys.Second))
 }
 
@@ -66,7 +66,7 @@ func TestStandbyThatRoamsIntoTheCellOfItsOwnerIsReplaced(t *testing.T) {
 	task := c.assignRoles(producerTask, 3, Standbys{First: newMember(2).Name})
 	require.Equal(t, GetStandbys(task), c.newPlanner().ChooseStandbys(task, isNeverLost, false))
 	c.applyOperation(controlstate.SetCell{Member: newMember(2), Cell: "3"})
-	require.Contains(t, []string{"2", "4"}, c.getCell(c.newPlanner().ChooseStandbys(task, isNeverLost, false).First))
+	require.Contains(t, []string{"1", "2", "4", "5"}, c.getCell(c.newPlanner().ChooseStandbys(task, isNeverLost, false).First))
 }
 
 func TestCopiesSpanTwoZonesAndTwoCells(t *testing.T) {

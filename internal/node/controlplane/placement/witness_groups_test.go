@@ -89,13 +89,15 @@ func TestWitnessesAreNearTheHomeAndSurviveTheLossOfAnyCell(t *testing.T) {
 	c := newLinearCluster()
 	for _, home := range []string{"3", "9"} {
 		c.applyOperation(controlstate.SetHome{ID: 1, Cell: home})
-		hopCounts := map[int]int{}
+		hopCounts, cellCounts := map[int]int{}, map[string]int{}
 		for _, member := range c.recordWitnesses(producerTask) {
 			node, _ := c.state.Node(member.Name)
 			hopCounts[max(1, c.state.CountHops(home, node.GetCell()))]++
+			cellCounts[node.GetCell()]++
+			require.LessOrEqual(t, cellCounts[node.GetCell()], 2)
 		}
-		require.Greater(t, 2*hopCounts[1], maxWitnessCount)
-		require.Equal(t, maxWitnessCount, hopCounts[1]+hopCounts[2])
+		require.GreaterOrEqual(t, hopCounts[1], maxWitnessCount-1)
+		require.Equal(t, maxWitnessCount, hopCounts[1]+hopCounts[2]+hopCounts[3])
 	}
 
 	witnesses := c.policy.ChooseWitnesses(producerTask)

@@ -2,6 +2,7 @@ package experiment
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"furrow.example/furrow/internal/base/rendezvous"
@@ -53,7 +54,7 @@ type Locality struct {
 	TaskCount int
 	// HomeOwnerCount counts the owners in the cell of their pipeline's producers.
 	HomeOwnerCount int
-	// AdjacentStandbyCount counts the standbys that are one link from their owner.
+	// AdjacentStandbyCount counts the standbys that are one or two links from their owner.
 	AdjacentStandbyCount int
 }
 
@@ -68,7 +69,7 @@ func (e *Experiment) MeasureLocality() (measured Locality) {
 			if owner != nil && owner.Cell == producerCell {
 				measured.HomeOwnerCount++
 			}
-			if owner != nil && standby != nil && e.World.Mesh.CountLinksBetween(owner.Cell, standby.Cell) == 1 {
+			if owner != nil && standby != nil && slices.Contains([]int{1, 2}, e.World.Mesh.CountLinksBetween(owner.Cell, standby.Cell)) {
 				measured.AdjacentStandbyCount++
 			}
 		}
