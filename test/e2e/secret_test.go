@@ -157,18 +157,23 @@ func (c *cluster) countFilesWith(text string) (count int) {
 	return count
 }
 
-func TestRetryDoesNotRevealTheStartOfALongSecret(t *testing.T) {
+func TestRetryHidesALongSecretAndEndsAtItsRotation(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	programPath := c.writeFile("database.py", `
 import os, furrow
 @furrow.stateless
 def store(context, message):
-    raise furrow.Retry("refused " + os.environ["PGPASSWORD"])
+    if os.environ["PGPASSWORD"] != "correct":
+        raise furrow.Retry("refused " + os.environ["PGPASSWORD"], delay_seconds=600)
+    context.emit("", "stored")
 store.run()`)
 	c.runCommand(secretMarker+strings.Repeat("x", 3000), "secret", "set", "database")
 	c.runCommand(fmt.Sprintf(secretPipeline, programPath, "database"), "pipeline", "submit", "-")
 	_, _ = c.tryCommand("row\n", "publish", "survey", "--timeout", "2s") // The message is never acknowledged.
 	c.waitUntil("the task waits", func() bool { return findTask(c.listTasks("survey"), "database").State == "waiting" })
 	require.Contains(t, findTask(c.listTasks("survey"), "database").Reason, "refused [secret]")
+
+	c.runCommand("correct", "secret", "set", "database")
+	require.Equal(t, "stored\n", c.runCommand("", "consume", "survey", "--consumer", "test", "--count", "1", "--timeout", "30s"))
 }

@@ -109,6 +109,8 @@ func ParseHTTPURL(text string) (Endpoint, error) {
 	case err != nil:
 	case parsed.User != nil:
 		err = fmt.Errorf("url has a user, which may be a token; send the header Authorization with secrets: {%s: NAME}", secretKey)
+	case strings.Contains(text, KeyPlaceholder) || strings.Contains(text, NodePlaceholder):
+		err = fmt.Errorf("url has a placeholder, which only topics and paths of directories support; the key is in the header %s", KeyHeader)
 	case strings.Contains(parsed.RawQuery, " "):
 		err = errors.New("the query of url has a space; write it as %20")
 	case parsed.Scheme == "https":

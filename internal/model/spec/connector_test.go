@@ -45,6 +45,7 @@ func TestInvalidConnectorNamesItsLineAndCause(t *testing.T) {
 		sink + postgres + "}\n- {name: third, handler: count, inputs: [second]}":   `line 8: .*"second" is a sink`,
 		"sink: {" + postgres + "}}":                                                "line 5: .*a sink needs inputs",
 		sink + "http: {url: 'https://hunter2@h/'}":                                 "url has a user",
+		sink + "http: {url: 'http://h/plots/{key}'}":                               "url has a placeholder",
 		sink + "http: {url: 'ftp://h/'}":                                           "expected http or https",
 		sink + "http: {url: 'http://h/', tls: {}}":                                 "tls needs a url that verifies",
 		sink + "http: {url: 'http://h/', method: get}":                             "expected POST",

@@ -84,6 +84,7 @@ func (m *Machine) Advance(requiresCheckpoint bool, mustEnd func() bool) {
 	case requiresCheckpoint || m.isInitialCheckpoint && m.Retention.HasUnsentChunks():
 	case mustEnd():
 		if m.callbackBatchCount == 0 {
+			m.retries.endTime = 0 // The next instance may have a corrected secret.
 			m.host.RestartInstance()
 		}
 	case m.isAwaitingRetry():
