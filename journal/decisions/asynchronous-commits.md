@@ -20,11 +20,12 @@ A commit needs one system call from the loop and one wakeup of it. Some thread m
 | `pwrite` on the loop, and Linux AIO for the fsync | Rejected on paper. A write to the page cache can wait for the journal or for writeback, for a second on an SD card. `io_submit` performs a buffered write itself. |
 | `O_DIRECT` | Rejected on paper. `Store.Get` reads on the loop, and would then wait for the device. |
 | One `io_uring` write with `RWF_DSYNC` | Not built. It would save a request, but depends on each file system honoring that flag. |
-| **One `io_uring` chain of write, `fdatasync` and `statx`** | Chosen. A kernel worker runs all three, and only the last or the failed one completes. |
+| **One `io_uring` chain of write, `fdatasync` and `statx`** | Chosen. A kernel worker runs all three, and a successful write has no completion. |
 
 - `IOSQE_ASYNC` keeps the kernel from trying the write within the submission, so that call is raw and cannot wait for the disk. Completions are read from shared memory.
 - `statx` is the [check of the path](../bugs/deleted-wal-files.md) that precedes each acknowledgement.
-- The single completion needs Linux 5.17. Older kernels, macOS, `qemu-user` and seccomp filters that refuse `io_uring` keep the goroutine.
+- The `fdatasync` always completes, because [some kernels hide its failure](../bugs/ignored-fsync-failure.md) otherwise. The figures below are from before that.
+- Skipping a completion needs Linux 5.17. Older kernels, macOS, `qemu-user` and seccomp filters that refuse `io_uring` keep the goroutine.
 - The goroutine also takes each commit that starts a segment or needs more spare files, and repeats one that was short, canceled or out of space.
   Any other error ends the node, as before. The kernel cancels a chain if its submitting thread exits.
 - The ring is our own, about 160 lines for one chain at a time, because the submission must be a raw system call.

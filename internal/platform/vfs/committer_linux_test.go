@@ -122,6 +122,13 @@ func TestEachFailedRequestEndsItsCommitOnce(t *testing.T) {
 	}
 }
 
+// The previous test checks this only on a kernel that skips the completion of a failed fsync like that of a successful one.
+func TestCommitNeverSkipsTheCompletionOfItsSync(t *testing.T) {
+	h, path := startCommitter(t), filepath.Join(t.TempDir(), "file")
+	require.NoError(t, (<-h.start(Commit{File: h.openFile(path), Path: path, Data: []byte("data")})).err)
+	require.Equal(t, []completion{{userData: syncIndex}, {userData: statIndex}}, h.Committer.(*ringCommitter).ring.completions[:2])
+}
+
 func TestStalledWriteDoesNotBlockTheLoop(t *testing.T) {
 	h := startCommitter(t)
 	reader, writer := h.openFullPipe()

@@ -138,13 +138,13 @@ func (r *ring) takeCompletion() (taken completion, found bool) {
 	return taken, true
 }
 
-func (r *ring) waitForCompletion() error {
+func (r *ring) waitForCompletion() (completion, error) {
 	for {
-		if _, found := r.takeCompletion(); found {
-			return nil
+		if taken, found := r.takeCompletion(); found {
+			return taken, nil
 		}
 		if _, _, errno := unix.Syscall6(unix.SYS_IO_URING_ENTER, uintptr(r.descriptor), 0, 1, enterGetEvents, 0, 0); errno != 0 && errno != unix.EINTR {
-			return os.NewSyscallError("io_uring_enter", errno)
+			return completion{}, os.NewSyscallError("io_uring_enter", errno)
 		}
 	}
 }
