@@ -79,3 +79,6 @@ recorders get SIGKILL instead. Traffic passes through tunnels that take CPU time
 
 On 300 machines, the median latency was 340 ms, a node used 10% of its core, and the largest RSS was 75 MiB. The slowest message of the median pipeline took 0.6 s without
 faults, 0.9 s in the zone's partition, and 1.1 s in the power cut of two zones. Delivery resumed 6 to 10 s after the partition in thirds had healed, and 5 to 9 s after the restart of all nodes.
+
+The transport, the WAL's commits, the verdicts, the placement and the witnesses have all changed since. The question for the next run is still the first one, on that code.
+If 1,000 machines remain unavailable, 500 with two nodes each answer it for the cluster's size, though not for the brief's number of machines.
