@@ -82,3 +82,32 @@ faults, 0.9 s in the zone's partition, and 1.1 s in the power cut of two zones. 
 
 The transport, the WAL's commits, the verdicts, the placement and the witnesses have all changed since. The question for the next run is still the first one, on that code.
 If 1,000 machines remain unavailable, 500 with two nodes each answer it for the cluster's size, though not for the brief's number of machines.
+
+| Attempt | Commit | Faults | Outcome |
+| --- | --- | --- | --- |
+| 1,000 machines, 50 minutes later | `6afe2e6e` | | Not started, for the same reason. |
+| 1,000 nodes on 500 machines, 400 pipelines, 9 minutes | `6afe2e6e` | Those of the rehearsal, on 50 nodes each, and 244 random kills | The cluster formed in 18 s, and took the pipelines as fast as they came, 13 a second. All 1,211,201 messages arrived once and in order. Of 611 further submissions, 532 were accepted, 33 refused with `NO_QUORUM` and 46 answered with `OUTCOME_UNKNOWN`; the final list agreed with each answer. |
+
+The 100 machines with recorders had two cores and four recorders. The median node used 8% of a core and 72 MiB, and the largest RSS was 129 MiB. The median latency was 365 ms.
+The table has the slowest message of each pipeline among those that were sent in the 10 s around a fault, in seconds. Random kills continued throughout, so each fault met about 25 other absent nodes.
+
+| Fault | Median pipeline | 90% | 99% | Slowest |
+| --- | --- | --- | --- | --- |
+| Random kills alone | 0.6 | 0.9 | 1.3 | 2.1 |
+| 50 nodes paused for 10 s | 0.9 | 1.3 | 1.7 | 9.0 |
+| A zone cut off for 20 s | 1.1 | 1.5 | 1.8 | 2.2 |
+| A zone without power | 0.9 | 1.2 | 1.7 | 1.8 |
+| 50 nodes unheard for 15 s | 1.2 | 1.6 | 2.4 | 18.4 |
+| 50 nodes with 20% loss, 100 ms more delay and 100 disk operations a second, for 20 s | 1.5 | 3.6 | 18.6 | 20.1 |
+| Two zones without power for 20 s | 1.7 | 2.9 | 5.0 | 23.9 |
+| A zone that loses its disks | 1.0 | 1.4 | 2.2 | 2.4 |
+| A partition in thirds for 20 s | 29 | 33 | 36 | 39 |
+| All nodes without power for 10 s | 48 | 53 | 58 | 95 |
+
+The pipelines that waited for a whole fault are not traced; with the random kills, some may have lost all replicas. The run found these limits:
+
+- After the restart of all nodes, the voters needed 10 to 22 s to hear each other. They then declared nodes failed that were back, and 5,600 takeovers followed for 4,500 tasks.
+- Without a quorum, `furrow cluster status` gave no answer in 20 s, because the client kept changing nodes.
+- One voter on a busy machine lagged by about 50 s after that restart, and was not replaced.
+
+The brief's test, with one node on each of 1,000 machines, has not run.
