@@ -8,6 +8,10 @@ const (
 	minWindow     = 4 * packetBytes
 	maxWindow     = 8 << 20
 
+	// initialWindowTargetRTT is that round trip with its target queue and margin.
+	initialWindowTargetRTT = 80 * time.Millisecond
+	maxBurstWindowFactor   = 4
+
 	// Loss above heavyLossFraction, over at least lossSampleBytes, is taken as queue overflow. Less is radio noise.
 	heavyLossFraction = 0.15
 	lossSampleBytes   = 64 * packetBytes
@@ -88,8 +92,14 @@ func (w *window) boundGrowth(now time.Time, oldSize, bytesInFlight int, measured
 		w.pauseTime = now
 	}
 	if now.Sub(w.pauseTime) < 2*measured.interval {
-		w.size = min(w.size, max(oldSize, initialWindow, int(measured.estimateLatestRate()*targetRTT.Seconds()*pacingGain)))
+		w.size = min(w.size, max(oldSize, computeBurstWindow(targetRTT), int(measured.estimateLatestRate()*targetRTT.Seconds()*pacingGain)))
 	}
+}
+
+// computeBurstWindow returns the size that a window reaches whatever its sender's pauses. On a long path, initialWindow would
+// pace each burst far below the rate of a fast link, so that the acknowledged rate would never justify more.
+func computeBurstWindow(targetRTT time.Duration) int {
+	return int(initialWindow * min(max(1, targetRTT.Seconds()/initialWindowTargetRTT.Seconds()), maxBurstWindowFactor))
 }
 
 // resetIfIdle restores the initial size after a second without an acknowledgement.

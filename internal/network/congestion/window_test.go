@@ -22,3 +22,11 @@ func TestOnlyAWholeRoundOfAcksLimitsTheWindowToTheDeliveredBytes(t *testing.T) {
 	}
 	require.InDelta(t, 2*ackCount*packetBytes, w.size, packetBytes)
 }
+
+func TestBurstsGrowTheWindowOnlyOnALongPath(t *testing.T) {
+	for targetRTT, expectedSize := range map[time.Duration]int{60 * time.Millisecond: initialWindow, 300 * time.Millisecond: 2 * initialWindow} {
+		w := window{size: 2 * initialWindow}
+		w.boundGrowth(time.Unix(0, 0), initialWindow, 0, &capacity{interval: targetRTT}, targetRTT)
+		require.Equal(t, expectedSize, w.size, "targetRTT=%v", targetRTT)
+	}
+}
