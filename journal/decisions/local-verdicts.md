@@ -142,6 +142,9 @@ The end of each phase in ms after the loss, as p50 / p90 / p99, for seed 61. The
 A simulated fleet of 60 detectors with 15 voters, without data. Messages that a voter sends or receives, summed over all voters, for each fade and above the idle rate of 479 a second:
 437 before, and 161 with eight standbys for each node. On the narrowband radio the total, with the idle rate, fell only from 448 to 382. The idle rate is the audits, which are unchanged.
 
+`BenchmarkFleet/2000` of the stub fleet, one run of 20 s each: a voter has 907 messages a second instead of 1,460, and 17.6 ms of CPU time a second instead of 18.6, without the transport.
+The assignment, which no standby waits for any more, takes 510 / 586 ms (p50 / p99) instead of 480 / 535, and 551 / 748 instead of 537 / 700 for two lost zones.
+
 ## False verdicts
 
 The same fleet, with the same fades in each column; six seeds of 40 minutes. Nearly all false verdicts are two fades that overlap.

@@ -99,7 +99,8 @@ func findCause(sample report.FailoverSample) string {
 	var longest, latestEnd float64
 	for index, current := range phases {
 		end, isObserved := sample.PhaseEnds[current.name]
-		if !isObserved || sample.IsUnfinished && index == len(phases)-1 {
+		fenceEnd, isFenced := sample.PhaseEnds[phases[fenceIndex].name]
+		if !isObserved || sample.IsUnfinished && index == len(phases)-1 || current.isBypassed(isFenced && end > fenceEnd) {
 			continue
 		}
 		if end-latestEnd > longest {

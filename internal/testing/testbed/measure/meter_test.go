@@ -127,6 +127,22 @@ func TestFailoverEndsWithTheReplacementsOwnOutput(t *testing.T) {
 	require.Equal(t, []float64{150, 250, 0, 100, 60, 0, 0, 0, 0, 140}, durations)
 }
 
+func TestTakeoverBeforeItsAssignmentIsNotChargedForIt(t *testing.T) {
+	r := newTestRun()
+	r.disconnect(1000, true, "d")
+	r.record(1380, "e", &history.Trace{Message: history.NodeFailed, Node: "d"})
+	r.trace(1390, sinkTask, history.LogFenced, 2)
+	r.trace(1460, sinkTask, history.LogOpened, 2)
+	r.acquire(1460, sinkTask, "e", 2)
+	r.deliver(1500, 1000, 2)
+
+	var durations []float64
+	for _, current := range r.finish().FailoverDetails.Phases {
+		durations = append(durations, current.Duration.Max)
+	}
+	require.Equal(t, []float64{0, 380, 0, 0, 10, 0, 0, 70, 0, 40}, durations)
+}
+
 func TestLossOfAReplacementExtendsTheFirstSample(t *testing.T) {
 	r := newTestRun()
 	r.disconnect(1000, true, "d")

@@ -34,6 +34,13 @@ var phases = [...]phase{
 	{"delivery", ""},
 }
 
+var fenceIndex = findPhase(history.LogFenced)
+
+// isBypassed reports whether the failover has not waited for the phase: a takeover fences the log before its assignment.
+func (p phase) isBypassed(endsAfterFence bool) bool {
+	return endsAfterFence && (p.endingTrace == history.TaskAssigned || p.endingTrace == history.TaskAcquired)
+}
+
 // phaseEnds holds the end of each of the phases, or 0 if it was not observed.
 type phaseEnds [len(phases)]time.Duration
 
@@ -104,9 +111,12 @@ func (r *failoverResults) addPhases(closed *outage, end time.Duration) map[strin
 	endsByName, latest := map[string]float64{}, start
 	for index, phaseEnd := range ends {
 		if phaseEnd = min(phaseEnd, end); phaseEnd != 0 {
-			r.phaseDurations[index].Add(phaseEnd - min(latest, phaseEnd))
 			r.phaseEnds[index].Add(phaseEnd - start)
 			endsByName[phases[index].name] = ConvertToMilliseconds(phaseEnd - start)
+			if fenceEnd := ends[fenceIndex]; phases[index].isBypassed(fenceEnd != 0 && phaseEnd > fenceEnd) {
+				phaseEnd = latest
+			}
+			r.phaseDurations[index].Add(phaseEnd - min(latest, phaseEnd))
 			latest = max(latest, phaseEnd)
 		}
 	}
