@@ -70,4 +70,4 @@ The random trial found all three.
 - A message's id was at first its index in the task's log and the node's run. A log that was reset after damage then reused ids. The id now has the message's position in the spool, and the run that spooled it.
 - A damaged record of the adopted definition seemed harmless, because the view has the definition too. But the log's revisions refer to it. That failed 2 of 800 seeds. The task now keeps its state and adopts the view's code; 600 seeds then passed.
 - Holding outputs until the earlier input is processed seemed to cover every repetition. But a stale disk also restores timers, which may expire after the operator has discarded the report
-  (1 of 200 further seeds). Waiting for them could hold all outputs for hours, so the manual states the limit, and the trial's operator waits for the timers.
+  (1 of 200 further seeds). Waiting for them could hold all outputs for hours, so [only their own outputs are held](../bugs/per-node-restored-timers.md).

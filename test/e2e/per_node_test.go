@@ -134,6 +134,12 @@ func TestResumeNamesAFailedPerNodeTask(t *testing.T) {
 	d.runCommand("", "pipeline", "update", d.writeFile("survey.yaml", strings.Replace(perNodePipeline, "dead_letter", "stop", 1)))
 	d.spoolLines(tractor, "unreadable\n")
 	d.waitForStatus("Per-node stage detect: 1 failed")
+	require.Contains(t, d.runCommand("", "spool", "list"), "ValueError: no image")
+	for _, command := range [][]string{{"spool", "list"}, {"cluster", "status"}} {
+		output, _ := d.tryCommand("", append(command, "--config", d.writeConfig(d.createToken("monitor")))...)
+		require.Contains(t, output, "its task is failed")
+		require.NotContains(t, output, "no image")
+	}
 	require.Contains(t, d.runCommand("", "pipeline", "resume", "survey"), "Restarted the failed tasks of pipeline survey: detect on node5.")
 }
 
@@ -162,4 +168,16 @@ func TestPerNodeInputThatNoTaskCanProcessStallsItsPipeline(t *testing.T) {
 	d.waitUntil("the pipeline is stalled", func() bool {
 		return strings.Contains(d.runCommand("", "pipeline", "status", "foreign"), "foreign is stalled\n  cause:   detect on node node5")
 	})
+}
+
+func TestPerNodeStageIsUpdatedWhileAllItsNodesAreAbsent(t *testing.T) {
+	t.Parallel()
+	d, tractor := startPerNodeFixture(t)
+	d.writeFile("detector/detect.py", "raise SystemExit(3)")
+	d.requireFailure("the new code cannot start", "", "pipeline", "update", d.getPath("survey.yaml"))
+	d.signalNodes(syscall.SIGKILL, d.drone.Name, tractor.Name)
+	d.writeFile("detector/detect.py", fmt.Sprintf(perNodeDetector, "v2"))
+	d.runCommand("", "pipeline", "update", d.getPath("survey.yaml"), "--timeout", "60s")
+	d.relaunchNode(tractor.Name)
+	d.waitForStatus("node5         2  running")
 }

@@ -111,7 +111,7 @@ func (s *server) ListSpools(
 		nodes = append(nodes, &furrowv1.Node{Name: self})
 	}
 	reports, err := s.collectReports(ctx, asked, &querypb.Request{WithSpools: true})
-	response := &furrowv1.ListSpoolsResponse{Spools: listReportedSpools(nodes, reports, self)}
+	response := &furrowv1.ListSpoolsResponse{Spools: listReportedSpools(ctx, nodes, reports, self)}
 	for _, listed := range response.Spools {
 		if revocation != nil && listed.GetState() == spool.StateWaiting {
 			listed.Cause = revocation.Error()
@@ -126,13 +126,13 @@ func (s *server) ListSpools(
 }
 
 // listReportedSpools leaves the API address of self empty: the client has one, and the advertised one may be unreachable.
-func listReportedSpools(nodes []*furrowv1.Node, reports map[string]*querypb.Report, self string) (spools []*furrowv1.Spool) {
+func listReportedSpools(ctx context.Context, nodes []*furrowv1.Node, reports map[string]*querypb.Report, self string) (spools []*furrowv1.Spool) {
 	for _, node := range nodes {
 		for _, status := range reports[node.GetName()].GetSpools() {
 			if node.GetName() != self {
 				status.ApiAddress = node.GetApiAddress()
 			}
-			spools = append(spools, status)
+			status.Cause, spools = redactReason(ctx, status.GetCause()), append(spools, status)
 		}
 	}
 	return spools

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,8 @@ const (
 	// maxStartCheckDownloadBytes is the largest artifact that any node may download for a check.
 	maxStartCheckDownloadBytes = 512 << 10
 )
+
+var errNoAnswer = errors.New("did not answer")
 
 // checkNewCode returns INVALID_SPEC unless each stage of definition that has new code, secrets or memory limit starts on a node.
 func (s *server) checkNewCode(ctx context.Context, current *controlstate.Pipeline, definition *furrowv1.PipelineSpec, sizes map[string]artifact.Size) error {
@@ -93,6 +96,7 @@ func (s *server) checkStageStarts(
 	checkCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	pipeline := &furrowv1.PipelineSpec{Name: current.Spec.GetName(), Stages: []*furrowv1.StageSpec{stage}}
+	var answeredFailure error
 	for _, node := range nodes {
 		var outcome *querypb.StartOutcome
 		if outcome, failure = s.startOnNode(checkCtx, node, pipeline); ctx.Err() != nil {
@@ -102,12 +106,17 @@ func (s *server) checkStageStarts(
 			return s.checkCodeKind(ctx, current, stage, outcome)
 		}
 		if checkCtx.Err() != nil {
-			failure = fmt.Errorf("it has not started on node %q within %v; raise --timeout if it is slow", node, timeout.Round(time.Second))
+			answeredFailure = fmt.Errorf("it has not started on node %q within %v; raise --timeout if it is slow", node, timeout.Round(time.Second))
 			break
+		} else if !errors.Is(failure, errNoAnswer) {
+			answeredFailure = failure
 		}
 	}
+	if answeredFailure == nil && spec.IsPerNode(stage) { // Absent nodes block no update.
+		return nil
+	}
 	return errcode.New(errcode.InvalidSpec, "stage %q: the new code cannot start, so the pipeline is unchanged (--skip-start-check updates it anyway): %v",
-		stage.GetName(), failure)
+		stage.GetName(), cmp.Or(answeredFailure, failure))
 }
 
 // selectCheckingNodes prefers nodes that run no task of the stage, whose memory, ports and devices the old code holds. If the
@@ -146,7 +155,7 @@ func (s *server) startOnNode(ctx context.Context, node string, pipeline *furrowv
 		case err != nil:
 			return nil, err
 		case reports[node] == nil:
-			return nil, fmt.Errorf("node %q did not answer", node)
+			return nil, fmt.Errorf("node %q %w", node, errNoAnswer)
 		case outcome.GetError() != "":
 			return nil, fmt.Errorf("on node %q: %s", node, outcome.GetError())
 		case outcome != nil:

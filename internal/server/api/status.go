@@ -142,7 +142,7 @@ func (s *server) addUnhealthyTasks(
 		status.DrainingWitnesses = append(status.DrainingWitnesses, table.reports[node.GetName()].GetUndrainedNodes()...)
 	}
 	status.DrainingWitnesses = slices.Compact(slices.Sorted(slices.Values(status.DrainingWitnesses)))
-	status.Spools = slices.DeleteFunc(listReportedSpools(nodes, table.reports, status.GetNode()), func(listed *furrowv1.Spool) bool {
+	status.Spools = slices.DeleteFunc(listReportedSpools(ctx, nodes, table.reports, status.GetNode()), func(listed *furrowv1.Spool) bool {
 		return listed.GetState() == spool.StateEmpty
 	})
 	for _, pipeline := range pipelines {

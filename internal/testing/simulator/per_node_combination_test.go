@@ -13,6 +13,7 @@ import (
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/gateway"
 	"furrow.example/furrow/internal/node/dataplane/spool"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
@@ -147,4 +148,49 @@ func TestPerNodeTaskThatAwaitsAnUpdateEmitsNothingToARemovedStage(t *testing.T) 
 	require.Contains(t, s.getStatus("frames").Reason, `its reader "detect" was removed`)
 	s.World.Intercept = nil
 	s.requireResults(s.consumer, "1", "2", "3")
+}
+
+func TestDamageOfAPartlyProcessedBatchIsReported(t *testing.T) {
+	t.Parallel()
+	s := startSurvey(t, "- {name: frames, "+onDrone+", handler: route, max_attempts: 1}\n", 0)
+	request := spool.Request{PipelineID: s.pipeline.ID, Pipeline: "survey", Stage: "frames", Producer: "other", FirstSequence: 1}
+	request.Messages = []gateway.Message{{Key: "all", Payload: []byte("first")}, {Key: "unknown", Payload: []byte("second")}}
+	s.Node("n9").Spool.Append(request, func(spool.Position, error) {})
+	s.requireResults(s.consumer, "first")
+	s.reboot()
+	s.World.RunFor(time.Second)
+	s.damageBatch("frames", 0)
+	s.reboot()
+	s.updateStages(framesStage)
+	s.capture(1, 0)
+	s.World.RunFor(5 * time.Second)
+	s.requireReport("spooled messages were damaged")
+	require.Zero(t, s.getStatus("frames").BacklogCount)
+}
+
+func TestOutputsOfARestoredTimerAreHeldAfterTheReportIsDiscarded(t *testing.T) {
+	t.Parallel()
+	s := startSurvey(t, strings.Replace(framesStage, "identity", "delay", 1)+strings.Replace(detectStage, "handler: detect", "handler: delay", 1)+archiveStage, 0)
+	s.spooler.ForgetsPosition = true
+	s.capture(1, 0)
+	s.World.RunFor(25 * time.Second)
+	s.capture(1, 0)
+	s.World.RunFor(time.Second)
+	image := s.drone.CopyDisk()
+	s.World.RunFor(25 * time.Second)
+	s.requireResults(s.consumer, "1", "2")
+
+	s.drone.RestoreDisk(image)
+	s.drone.Start()
+	s.waitUntil("both losses are reported", func() bool { return len(s.listSpools(spool.StateLoss)) == 2 })
+	s.discardReports()
+	s.World.RunFor(25 * time.Second)
+	s.reboot()
+	s.capture(1, 0)
+	s.World.RunFor(25 * time.Second)
+	s.requireResults(s.consumer, "1", "2", "3")
+	held := s.listSpools(spool.StateHeld)
+	require.Len(t, held, 1)
+	require.NoError(t, s.runCommand(s.Node("n9").Spool.Release, held[0]))
+	s.requireResults(s.consumer, "1", "2", "3", "2")
 }

@@ -45,6 +45,14 @@ func newSurveyHandlers() task.Registry {
 				return nil
 			})(config)
 		},
+		"delay": task.Stateless(func(ctx task.Context, message task.Message) error {
+			if message.Timer != "" {
+				ctx.Emit("key", []byte(message.Timer))
+			} else {
+				ctx.SetTimer(string(message.Payload), 10*time.Second)
+			}
+			return nil
+		}),
 		"route": task.Stateless(func(ctx task.Context, message task.Message) error {
 			ctx.EmitTo(strings.TrimPrefix(message.Key, "all"), message.Key, message.Payload)
 			return nil

@@ -207,17 +207,12 @@ func (t *perNodeTrial) runDroneRound() error {
 	return nil
 }
 
-// discardReports deletes the reports and the held outputs, so that the drones upload again in the next round. As the manual
-// advises, it keeps the reports of a drone with pending timers, which may have expired before a rollback.
+// discardReports deletes the reports and the held outputs, so that the drones upload again in the next round.
 func (t *perNodeTrial) discardReports() (err error) {
 	for _, reporter := range t.listActiveDrones() {
 		spools := t.cluster.Node(reporter.host.Name).Spool
-		timerCount := uint64(0)
-		for _, status := range t.cluster.Node(reporter.host.Name).NodeTasks.ListStatuses(t.pipeline.ID) {
-			timerCount += status.TimerCount
-		}
 		for _, status := range spools.ListStatuses() {
-			if status.State == spool.StateHeld || status.State == spool.StateLoss && timerCount == 0 {
+			if spool.NeedsOperator(status) {
 				t.counts["operator: discard"]++
 				err = errors.Join(err, t.cluster.Await(func(done func(error)) { spools.Discard(status.Id, done) }))
 			}

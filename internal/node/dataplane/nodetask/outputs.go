@@ -46,19 +46,38 @@ func newOutputs(owner *run) *outputs {
 // addRecord follows the commit of record.
 func (o *outputs) addRecord(record steplog.Record) {
 	o.addedIndex = max(o.addedIndex, record.LastIndex)
-	for index, output := range record.GetStep().GetOutputs() {
-		o.routeOutput(output, record.Index<<outputIndexBits+uint64(index))
-	}
-	if published := record.GetStep().GetPublished(); published != nil {
-		o.run.task.feed.MarkCommitted(published.Producer)
+	emitted, position := record.GetStep().GetOutputs(), record.Index<<outputIndexBits
+	addStep := func(step *steplogpb.Step, outputCount int) {
+		isUncertain := o.classifyStep(step, record.LastIndex)
+		for _, output := range emitted[:outputCount] {
+			o.routeOutput(output, position, isUncertain)
+			position++
+		}
+		if emitted = emitted[outputCount:]; step.GetPublished() != nil {
+			o.run.task.feed.MarkCommitted(step.GetPublished().Producer)
+		}
 	}
 	for _, batched := range record.GetBatchedSteps() {
-		o.run.task.feed.MarkCommitted(batched.Step.GetPublished().GetProducer())
+		addStep(batched.Step, int(batched.OutputCount))
 	}
+	addStep(record.GetStep(), len(emitted))
+}
+
+// classifyStep reports whether step, which ends at logIndex, derives from an uncertain timer. The timers that the step of such
+// a timer sets are not uncertain, or a periodic one would be held for ever.
+func (o *outputs) classifyStep(step *steplogpb.Step, logIndex uint64) (isUncertain bool) {
+	if timer := step.GetTimer(); timer != nil {
+		return timer.Index <= o.storage.uncertainIndex && o.storage.uncertainIndex != 0
+	}
+	isUncertain = step.GetPublished() != nil && o.run.task.feed.IsInputUncertain(step.GetPublished().Producer)
+	if isUncertain && len(step.TimerChanges) > 0 {
+		o.storage.setUncertainIndex(max(o.storage.uncertainIndex, logIndex))
+	}
+	return isUncertain
 }
 
 // routeOutput uploads an output once for all replicated readers. It names one only if the handler has chosen that among several.
-func (o *outputs) routeOutput(output *steplogpb.Output, position uint64) {
+func (o *outputs) routeOutput(output *steplogpb.Output, position uint64, isUncertain bool) {
 	env, isUploaded := o.run.Env, false
 	for _, route := range output.Routes {
 		added, reader := &proxypb.Message{Key: output.Key, Payload: output.Payload}, ""
@@ -73,7 +92,8 @@ func (o *outputs) routeOutput(output *steplogpb.Output, position uint64) {
 		}
 		if reader != "" || !isUploaded {
 			pending := o.getPending(reader)
-			pending.outputs, isUploaded = append(pending.outputs, spool.Output{Message: added, LogPosition: position}), isUploaded || reader == ""
+			pending.outputs = append(pending.outputs, spool.Output{Message: added, LogPosition: position, IsUncertain: isUncertain})
+			isUploaded = isUploaded || reader == ""
 		}
 	}
 }
@@ -99,6 +119,7 @@ func (o *outputs) finishCommit() {
 		o.spooledIndex = o.addedIndex
 		o.writeProgress()
 	}
+	o.run.task.markUncertainTimers()
 	o.run.task.feed.TrimInput()
 	o.trimLog()
 }

@@ -56,13 +56,13 @@ func (t *task) explainAdoptionDelay() string {
 	return cmp.Or(t.node.Artifacts.DescribeDownloads(t.findStage()), t.node.Secrets.ExplainMissingValue(t.findStage()), "this node lacks its artifacts")
 }
 
-// explainStall returns why the task takes no input, or "".
+// explainStall returns why the task takes no input, or "". The API redacts that.
 func (t *task) explainStall() string {
 	if t.definition == nil {
 		return t.feed.Refusal.Error()
 	}
 	if condition := t.describeCondition(); condition.State != taskstatus.Running {
-		return fmt.Sprintf("its task is %s: %s", condition.State, taskstatus.RedactTaskError(condition.Reason))
+		return fmt.Sprintf("its task is %s: %s", condition.State, condition.Reason)
 	}
 	return ""
 }

@@ -15,7 +15,7 @@ const (
 	entryStream = iota
 	// definitionStream has the number of chunks of a Definition at version<<chunkBits. The chunks follow that index, and are written before it.
 	definitionStream
-	// progressStream has, at index 0, the last log index whose outputs are spooled.
+	// progressStream has, at index 0, the last log index whose outputs are spooled, and at index 1, storage.uncertainIndex.
 	progressStream
 )
 
@@ -29,12 +29,24 @@ type storage struct {
 	store platform.Store
 	task  ident.TaskID
 	logID uint64
+	// The timers that were set up to uncertainIndex of the log may have expired before a loss too.
+	uncertainIndex uint64
 }
+
+func (s *storage) setUncertainIndex(index uint64) {
+	if index != s.uncertainIndex {
+		s.uncertainIndex = index
+		s.writeUncertainIndex()
+	}
+}
+
+func (s *storage) writeUncertainIndex() { s.writeNumber(progressStream, 1, s.uncertainIndex) }
 
 func loadStorages(store platform.Store) map[ident.TaskID]*storage {
 	loaded := map[ident.TaskID]*storage{}
 	for _, stream := range store.ListStreams(platform.SpaceNodeTask) {
-		loaded[ident.TaskID(stream.ID[0])] = &storage{store: store, task: ident.TaskID(stream.ID[0]), logID: stream.ID[1]}
+		stored := &storage{store: store, task: ident.TaskID(stream.ID[0]), logID: stream.ID[1]}
+		loaded[stored.task], stored.uncertainIndex = stored, stored.readNumber(progressStream, 1)
 	}
 	return loaded
 }
@@ -96,4 +108,12 @@ func (s *storage) writeDefinition(definition *nodetaskpb.Definition) {
 	s.writeNumber(definitionStream, index, uint64(len(chunks)))
 	s.store.Delete(stream, 0, index)
 	s.store.Sync(func() {}) // An idle node has no other reason to fsync.
+}
+
+// findLastEntry returns the last index of the log, or 0.
+func (s *storage) findLastEntry() (last uint64) {
+	for last = range s.store.IterateIndexes(s.nameStream(entryStream)) {
+		continue
+	}
+	return last
 }

@@ -108,6 +108,7 @@ func (t *task) setDefinition(definition *nodetaskpb.Definition) {
 
 // updateRun lets a task that accepts no new message finish its backlog. It keeps its state when it ends.
 func (t *task) updateRun() {
+	t.markUncertainTimers()
 	mustRun := t.definition != nil && !t.node.isRevoked && (t.feed.Refusal == nil || t.feed.CountBacklog() > 0)
 	switch {
 	case !mustRun:
@@ -117,6 +118,17 @@ func (t *task) updateRun() {
 		t.run = startRun(t, newPipeline(t.id, t.definition, pipeline.IsPaused || t.removedReader != ""))
 	default:
 		t.run.ScheduleAdvance()
+	}
+}
+
+// markUncertainTimers lets the hold after a loss cover the timers that a stale disk has restored, or that repeated input has set.
+func (t *task) markUncertainTimers() {
+	switch stored := t.node.storages[t.id]; {
+	case stored == nil || !t.feed.IsCatchingUp():
+	case t.run != nil:
+		stored.setUncertainIndex(t.run.log.LastIndex())
+	default:
+		stored.setUncertainIndex(stored.findLastEntry())
 	}
 }
 
@@ -158,6 +170,8 @@ func (t *task) handleDamage(stream platform.Stream, index uint64) {
 	case t.definition == nil || stream.ID[1] != t.getStorage().logID:
 	case stream.ID[2] == definitionStream:
 		t.setDefinition(t.definition)
+	case stream.ID[2] == progressStream && index == 1:
+		t.getStorage().writeUncertainIndex()
 	case t.run == nil || t.run.parts == nil:
 	case stream.ID[2] == progressStream:
 		t.run.outputs.writeProgress()

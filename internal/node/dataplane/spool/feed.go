@@ -148,11 +148,16 @@ func (f *Feed) CountBacklog() (count uint64) {
 	return count
 }
 
+// getReaderName returns the producer name under which a per-node task knows the spool.
+func (s *spool) getReaderName() string {
+	return ident.SpoolProducerPrefix + s.env.Self.Name + ident.SpoolIDSeparator + formatID(s.id)
+}
+
 func (f *Feed) getReader(input *spool) *reader {
 	if index := slices.IndexFunc(f.readers, func(r *reader) bool { return r.spool == input }); index >= 0 {
 		return f.readers[index]
 	}
-	added := &reader{spool: input, name: ident.SpoolProducerPrefix + input.env.Self.Name + ident.SpoolIDSeparator + formatID(input.id)}
+	added := &reader{spool: input, name: input.getReaderName()}
 	last := f.logged.Producer(added.name)
 	added.position, added.sequence = input.state.ProcessedPosition, last.GetSequence()
 	// A spool that has lost its last batches gives their numbers to others.
@@ -186,7 +191,7 @@ func (f *Feed) readNextBatch(input *spool) bool {
 	r := f.getReader(input)
 	number, firstIndex := splitPosition(r.position)
 	batchIndex, found := input.searchBatch(number)
-	if found && firstIndex >= int(input.batches[batchIndex].messageCount) {
+	if found && input.batches[batchIndex].endsBefore(firstIndex) {
 		batchIndex, found = batchIndex+1, false
 	}
 	if batchIndex == len(input.batches) || input.batches[batchIndex].number >= input.uploader.durableBatchEnd {
@@ -246,7 +251,7 @@ func (s *spool) trimProcessed(position uint64) {
 	s.state.ProcessedPosition = position
 	number, index := splitPosition(position)
 	count, found := s.searchBatch(number)
-	if found && index >= int(s.batches[count].messageCount) {
+	if found && s.batches[count].endsBefore(index) {
 		count++
 	}
 	if count == 0 {

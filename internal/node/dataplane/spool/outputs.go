@@ -9,6 +9,7 @@ import (
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
 	"furrow.example/furrow/internal/node/dataplane/spool/spoolpb"
+	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -27,6 +28,8 @@ type Output struct {
 	*proxypb.Message
 	// LogPosition is not 0, and increases with each output in one log.
 	LogPosition uint64
+	// IsUncertain means that the output derives from a timer that may have expired before a loss too. It will be held.
+	IsUncertain bool
 }
 
 // findSender returns the per-node stage whose task is the named producer, or "".
@@ -70,6 +73,18 @@ func (f *Feed) FindLastOutput(logID uint64, reader string) uint64 {
 // AppendOutputs spools outputs for the named per-node stage or, if reader is "", for the upload. It ignores the limits, which
 // IsOutputFull applies before the steps.
 func (f *Feed) AppendOutputs(logID uint64, reader string, outputs []Output) {
+	for len(outputs) > 0 {
+		count := slices.IndexFunc(outputs, func(output Output) bool { return output.IsUncertain != outputs[0].IsUncertain })
+		if count < 0 {
+			count = len(outputs)
+		}
+		f.appendOutputGroup(logID, reader, outputs[:count])
+		outputs = outputs[count:]
+	}
+}
+
+// appendOutputGroup requires outputs with equal IsUncertain.
+func (f *Feed) appendOutputGroup(logID uint64, reader string, outputs []Output) {
 	request, s := f.newOutputRequest(logID, reader), f.service
 	s.recordProducerCall(request)
 	open := s.ensureOpenSpool(request)
@@ -80,7 +95,7 @@ func (f *Feed) AppendOutputs(logID uint64, reader string, outputs []Output) {
 	batches, sequence, count := s.splitIntoBatches(request.getTarget(), messages), open.producers[request.Producer].GetPosition().GetSequence(), 0
 	for _, batch := range batches {
 		count += len(batch.Messages)
-		batch.MayRepeat = true
+		batch.MayRepeat, batch.IsUncertain = true, outputs[0].IsUncertain
 		batch.Producer = &spoolpb.Producer{Name: request.Producer, Position: &spoolpb.Position{Sequence: sequence + uint64(count)}, LastOutput: outputs[count-1].LogPosition}
 	}
 	if reader == "" {
@@ -134,6 +149,33 @@ func (f *Feed) ReportLoss(cause string) { f.service.reportLoss("task", f.target,
 // IsHeld reports whether a loss holds the outputs of the task.
 func (f *Feed) IsHeld() bool { return f.service.hasLossReport(f.target.PipelineId) }
 
+// IsCatchingUp reports whether the steps of the task may repeat those from before a loss.
+func (f *Feed) IsCatchingUp() bool {
+	for _, other := range f.service.spools {
+		if !other.state.IsClosed && other.concernsPipeline(f.target.PipelineId) && other.isPerNodeOutput() && other.hasOpenRepetitionRange() {
+			return true
+		}
+	}
+	return f.IsHeld()
+}
+
+// IsInputUncertain reports whether the message with producer, which is not trimmed yet, was an Output with IsUncertain.
+func (f *Feed) IsInputUncertain(producer *steplogpb.Producer) bool {
+	number, _ := splitPosition(producer.GetSpoolPosition())
+	for _, input := range f.service.spools {
+		if input.hasUncertainBatch {
+			if index, found := input.searchBatch(number); found && input.batches[index].isUncertain && input.getReaderName() == producer.GetName() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (s *spool) hasOpenRepetitionRange() bool {
+	return slices.ContainsFunc(s.state.RepetitionRanges, func(held *spoolpb.BatchRange) bool { return held.End == math.MaxUint64 })
+}
+
 // concernsPipeline reports whether the spool belongs to the pipeline, or is a report about the whole disk.
 func (s *spool) concernsPipeline(id uint64) bool {
 	return s.state.Target == nil || s.state.Target.PipelineId == id
@@ -163,7 +205,7 @@ func (s *Service) updateOutputHolds() {
 			continue
 		}
 		pipelineID := output.state.Target.PipelineId
-		isHolding := slices.ContainsFunc(output.state.RepetitionRanges, func(held *spoolpb.BatchRange) bool { return held.End == math.MaxUint64 })
+		isHolding := output.hasOpenRepetitionRange()
 		switch hasReport := s.hasLossReport(pipelineID); {
 		case hasReport && !isHolding:
 			output.startRepetitionRange(output.uploader.firstUnsentBatch)

@@ -81,7 +81,7 @@ func (s *spool) confirmPosition(held *spool) {
 
 // mayBeRepetition reports whether a task may have received the messages of batch from a disk that this one has replaced.
 func (s *spool) mayBeRepetition(number uint64, batch *spoolpb.Batch) bool {
-	return batch.MayRepeat && slices.ContainsFunc(s.state.RepetitionRanges, func(r *spoolpb.BatchRange) bool { return r.Start <= number && number < r.End })
+	return batch.IsUncertain && !s.state.IsClosed || batch.MayRepeat && slices.ContainsFunc(s.state.RepetitionRanges, func(r *spoolpb.BatchRange) bool { return r.Start <= number && number < r.End })
 }
 
 // endRepetitionRanges lets all later messages for target be uploaded, unless it still has a report.

@@ -45,6 +45,8 @@ type spool struct {
 	reads       []*localRead
 	// isEndingHold means that the last of state.RepetitionRanges ends once the present input of the pipeline is processed.
 	isEndingHold bool
+	// hasUncertainBatch means that any batch of this run has had isUncertain.
+	hasUncertainBatch bool
 }
 
 // batchInfo is what stays in memory of a stored batch.
@@ -58,6 +60,7 @@ type batchInfo struct {
 	payloadID     uint64
 	// isAllResults and isAllDeadLetters tell which local consumers can skip the batch. Both are false if it was damaged at the start.
 	isAllResults, isAllDeadLetters bool
+	isUncertain                    bool
 }
 
 func newBatchInfo(number uint64, batch *spoolpb.Batch) batchInfo {
@@ -67,11 +70,17 @@ func newBatchInfo(number uint64, batch *spoolpb.Batch) batchInfo {
 		payloadBytes += messages[0].StagedBytes
 	}
 	return batchInfo{
+		isUncertain:      batch.GetIsUncertain(),
 		isAllResults:     batch != nil && !slices.ContainsFunc(messages, isDeadLetter),
 		isAllDeadLetters: batch != nil && !slices.ContainsFunc(messages, func(message *proxypb.Message) bool { return !isDeadLetter(message) }),
 		number:           number, unixMilliseconds: batch.GetUnixMilliseconds(), messageCount: int32(max(1, len(messages))),
 		bytes: int32(max(minBatchBytes, batch.SizeVT()+int(payloadBytes))), payloadID: batch.GetPayloadId(),
 	}
+}
+
+// endsBefore reports whether the batch has no message from index on. That is unknown if it was damaged at the start.
+func (b batchInfo) endsBefore(index int) bool {
+	return b.firstSequence != 0 && index >= int(b.messageCount)
 }
 
 func (s *Service) addSpool(id uint64, state *spoolpb.State) *spool {
@@ -133,6 +142,7 @@ func (s *spool) addBatch(number uint64, batch *spoolpb.Batch) {
 		added.firstSequence, added.producer = batch.Producer.Position.Sequence+1-uint64(added.messageCount), s.producers[batch.Producer.Name]
 	}
 	s.batches, s.nextBatch = append(s.batches, added), added.number+1
+	s.hasUncertainBatch = s.hasUncertainBatch || added.isUncertain
 	s.countBatches(1, added)
 }
 

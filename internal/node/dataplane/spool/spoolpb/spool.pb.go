@@ -628,8 +628,10 @@ type Batch struct {
 	IsAppending bool `protobuf:"varint,8,opt,name=is_appending,json=isAppending,proto3" json:"is_appending,omitempty"`
 	// The messages that a task already had under their numbers, in order. The only field that changes, before the upload.
 	RepeatedIndexes []uint32 `protobuf:"varint,180,rep,packed,name=repeated_indexes,json=repeatedIndexes,proto3" json:"repeated_indexes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The messages are outputs of a per-node task, and derive from a timer that may have expired before a loss too.
+	IsUncertain   bool `protobuf:"varint,9,opt,name=is_uncertain,json=isUncertain,proto3" json:"is_uncertain,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -732,6 +734,13 @@ func (x *Batch) GetRepeatedIndexes() []uint32 {
 	return nil
 }
 
+func (x *Batch) GetIsUncertain() bool {
+	if x != nil {
+		return x.IsUncertain
+	}
+	return false
+}
+
 var File_furrow_spool_v1_spool_proto protoreflect.FileDescriptor
 
 const file_furrow_spool_v1_spool_proto_rawDesc = "" +
@@ -792,7 +801,7 @@ const file_furrow_spool_v1_spool_proto_rawDesc = "" +
 	"\x12uncertain_sequence\x18\t \x01(\x04R\x11uncertainSequence\x12$\n" +
 	"\rpending_count\x18\xdc\x01 \x01(\x04R\fpendingCount\x12 \n" +
 	"\vlast_output\x18\xdd\x01 \x01(\x04R\n" +
-	"lastOutput\"\xb8\x03\n" +
+	"lastOutput\"\xdb\x03\n" +
 	"\x05Batch\x12/\n" +
 	"\x06target\x18\x01 \x01(\v2\x17.furrow.spool.v1.TargetR\x06target\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12+\n" +
@@ -805,7 +814,8 @@ const file_furrow_spool_v1_spool_proto_rawDesc = "" +
 	"\n" +
 	"may_repeat\x18\a \x01(\bR\tmayRepeat\x12!\n" +
 	"\fis_appending\x18\b \x01(\bR\visAppending\x12*\n" +
-	"\x10repeated_indexes\x18\xb4\x01 \x03(\rR\x0frepeatedIndexesB=Z;furrow.example/furrow/internal/node/dataplane/spool/spoolpbb\x06proto3"
+	"\x10repeated_indexes\x18\xb4\x01 \x03(\rR\x0frepeatedIndexes\x12!\n" +
+	"\fis_uncertain\x18\t \x01(\bR\visUncertainB=Z;furrow.example/furrow/internal/node/dataplane/spool/spoolpbb\x06proto3"
 
 var (
 	file_furrow_spool_v1_spool_proto_rawDescOnce sync.Once

@@ -619,6 +619,16 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.IsUncertain {
+		i--
+		if m.IsUncertain {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.IsAppending {
 		i--
 		if m.IsAppending {
@@ -954,6 +964,9 @@ func (m *Batch) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsAppending {
+		n += 2
+	}
+	if m.IsUncertain {
 		n += 2
 	}
 	if len(m.RepeatedIndexes) > 0 {
@@ -2518,6 +2531,26 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsAppending = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUncertain", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUncertain = bool(v != 0)
 		case 180:
 			if wireType == 0 {
 				var v uint32
