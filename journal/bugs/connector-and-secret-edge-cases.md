@@ -6,6 +6,8 @@
 | --- | --- | --- | --- |
 | A `payload_column` of a domain over `bytea` lost backslashes, and one over `jsonb` got a JSON string. The payload `null` became `NULL`. | The sink compared the type's name, and embedded JSON in its parameter. | It compares the output function, and casts JSON from text. | `TestPostgresSink/domains` |
 | One malformed `tsquery` stopped a sink for ever. | That type reports SQLSTATE 42601, as a faulty trigger does. | The sink converts the values alone, and refuses the row if that fails too. XX000 is treated alike. | `TestPostgresSink/syntax_of_a_value` |
+| A payload of 256 MiB stopped a PostgreSQL sink with a `text` column, and the nodes' memory reached 9 GB. | JSON encoded it to 1.5 GiB, above the server's limit. | Above 256 KiB it is a parameter of its own. | `TestPostgresSink/large_payloads` |
+| It stopped an MQTT sink too. | The protocol allows a packet of only 256 MiB with its header. | It is refused. | `TestMQTTSinkRefusesAMessageAboveTheLimitOfTheProtocol` |
 | An exhausted sequence made every later row a dead letter. | 2200H is in the class of invalid data. | The sink waits. | `TestPostgresSink/exhausted_sequence` |
 | The prompt of `secret set` stored the first line of a pasted key, the first 4,096 characters of a token, or a value without its tabs, and reported success. It hung on Latin-1, and printed `\u000d`. | The line editor of package `term`. | The command reads the line itself, and refuses several. | `TestTypedSecretIsCompleteOrRefused` |
 | A server that quoted the token of `Bearer TOKEN` put it into the status. | Only the whole value was a pattern. | The second of two words is one too. | `TestCredentialsOfAnAuthorizationHeaderAreRedactedWithoutItsScheme` |

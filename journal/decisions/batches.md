@@ -36,3 +36,6 @@ The model is idle between two calls, for 1.8 ms in the first row. With the model
 from 2.46 to 2.11 s in the second, whose calls have one group either way, and from 0.86 to 0.50 s in the third. Writing a large request without copying it was not measured alone.
 
 In the second row, 2.0 ms of the remaining 4.7 pass before the next request starts, and 2.7 while the task reads it. Hiding both needs a second call in flight, which the rules for failed batches and for disk space do not allow today.
+
+On three cores, an independent tester measured 0.89 for the second model, and 0.52 and 0.58 for the third. Timers in the task divided the third's 158 µs a message into 114 for the model, 20 for the SDK
+(7.5 to write the result), 12 to wait for a request, and 12 to read it. The model takes 93 µs outside, where it reads the same 16 images again and no node runs beside it. Hiding all waits would thus give 0.69, and 0.8 would leave 2 µs for the SDK.

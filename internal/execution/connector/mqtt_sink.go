@@ -24,6 +24,8 @@ const (
 	// publishOverheadBytes is the largest size of a packet without its topic, its payload and the value of idProperty.
 	publishOverheadBytes = 17 + len(idProperty)
 	reasonPacketTooLarge = 0x95
+	// maxPacketBytes is the limit of the protocol.
+	maxPacketBytes = 1<<28 - 1
 )
 
 // mqttSink publishes with QoS 1, and has as many messages in flight as the broker accepts.
@@ -103,13 +105,16 @@ func (s *mqttSink) publishMessages(messages []task.Message, report reportFunc) e
 }
 
 func (s *mqttSink) sendMessage(message task.Message) (sent pendingPublish, err error) {
-	id, maxBytes := escapeText(message.ID), s.connection.reply.Properties.MaximumPacketSize
+	id, maxBytes := escapeText(message.ID), maxPacketBytes
+	if limit := s.connection.reply.Properties.MaximumPacketSize; limit != nil {
+		maxBytes = int(min(*limit, maxPacketBytes))
+	}
 	sent.topic = strings.ReplaceAll(s.replaceNode(s.settings.Topic), spec.KeyPlaceholder, message.Key)
 	switch size := publishOverheadBytes + len(sent.topic) + len(id) + len(message.Payload); {
 	case strings.HasPrefix(sent.topic, "$") && !strings.HasPrefix(s.settings.Topic, "$"):
 		sent.refusal = fmt.Errorf("topic %.80q starts with $, which is reserved for the broker", sent.topic)
-	case maxBytes != nil && int64(size) > int64(*maxBytes):
-		sent.refusal = fmt.Errorf("the packet of %d bytes exceeds the broker's limit of %d", size, *maxBytes)
+	case size > maxBytes:
+		sent.refusal = fmt.Errorf("the packet of %d bytes exceeds the broker's limit of %d", size, maxBytes)
 	default:
 		sent.refusal = spec.CheckTopic(sent.topic)
 	}

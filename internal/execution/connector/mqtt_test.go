@@ -182,3 +182,11 @@ func TestMQTTConnectorsAuthenticate(t *testing.T) {
 	source.startBackend("source: {mqtt: {url: %q, topics: [t]}}", broker.URL)
 	source.requirePollError("Not authorized")
 }
+
+func TestMQTTSinkRefusesAMessageAboveTheLimitOfTheProtocol(t *testing.T) {
+	t.Parallel()
+	broker, f := servers.StartMosquitto(t), newFixture(t)
+	f.startBackend("sink: {mqtt: {url: %q, topic: t}}, on_failure: stop, %s", broker.URL, mqttSecrets)
+	_, err := f.writeMessages([]task.Message{{ID: "m", Payload: make([]byte, task.MaxMessageBytes)}})
+	require.ErrorContains(t, err, "exceeds the broker's limit of 268435455")
+}

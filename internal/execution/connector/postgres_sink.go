@@ -58,17 +58,17 @@ func (s *postgresSink) connect() (err error) {
 	if s.conn, err = pgconn.ConnectConfig(ctx, s.config); err != nil {
 		return err
 	}
-	if _, err = s.execute(requireDurableCommits); err != nil {
+	if _, err = s.execute(requireDurableCommits, nil); err != nil {
 		s.close()
 	}
 	return err
 }
 
 // execute returns the rows of a statement as text.
-func (s *postgresSink) execute(statement string, parameters ...[]byte) ([][][]byte, error) {
+func (s *postgresSink) execute(statement string, formats []int16, parameters ...[]byte) ([][][]byte, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, s.timeout)
 	defer cancel()
-	result := s.conn.ExecParams(ctx, statement, parameters, nil, nil, nil).Read()
+	result := s.conn.ExecParams(ctx, statement, parameters, nil, formats, nil).Read()
 	return result.Rows, result.Err
 }
 
@@ -87,7 +87,7 @@ func (s *postgresSink) writeMessages(messages []task.Message, report reportFunc)
 	}
 	for len(rows) > 0 {
 		count := slices.IndexFunc(rows, func(row postgresRow) bool { return row.refusal == nil && !table.canShareStatement(rows[0], row) })
-		if rows[0].refusal != nil {
+		if rows[0].refusal != nil || rows[0].largeValue != nil {
 			count = 1
 		} else if count < 0 {
 			count = len(rows)
@@ -102,12 +102,12 @@ func (s *postgresSink) writeMessages(messages []task.Message, report reportFunc)
 
 // insertRows halves rows that the server refuses, until it has found those that cause that.
 func (s *postgresSink) insertRows(table *postgresTable, rows []postgresRow, report reportFunc) (err error) {
-	statement, conversion, parameter := table.formatInsert(rows)
-	if statement != "" {
-		_, err = s.execute(statement, parameter)
+	insert := table.formatInsert(rows)
+	if insert.statement != "" {
+		_, err = s.execute(insert.statement, insert.formats, insert.parameters...)
 		// A former owner may have inserted the same row at the same time, and another unique index has noticed that first.
 		if len(rows) == 1 && hasErrorCode(err, uniqueViolationCode) {
-			_, err = s.execute(statement, parameter)
+			_, err = s.execute(insert.statement, insert.formats, insert.parameters...)
 		}
 	}
 	switch {
@@ -116,7 +116,7 @@ func (s *postgresSink) insertRows(table *postgresTable, rows []postgresRow, repo
 			err = report(rows[index].refusal)
 		}
 		return err
-	case !s.isRefusal(err, conversion, parameter):
+	case !s.isRefusal(err, insert):
 		return fmt.Errorf("insert into %s: %w", table.name, err)
 	case len(rows) == 1:
 		return report(err)
@@ -127,10 +127,10 @@ func (s *postgresSink) insertRows(table *postgresTable, rows []postgresRow, repo
 	return s.insertRows(table, rows[len(rows)/2:], report)
 }
 
-// isRefusal reports whether one of the rows in parameter has caused err.
-func (s *postgresSink) isRefusal(err error, conversion string, parameter []byte) bool {
+// isRefusal reports whether one of the rows of insert has caused err.
+func (s *postgresSink) isRefusal(err error, insert postgresInsert) bool {
 	if hasErrorCode(err, ambiguousCodes...) {
-		_, err = s.execute(conversion, parameter)
+		_, err = s.execute(insert.conversion, insert.formats, insert.parameters...)
 		return hasErrorCode(err, ambiguousCodes...)
 	}
 	return hasErrorCode(err, refusalCodes...) && !hasErrorCode(err, sequenceLimitCode)

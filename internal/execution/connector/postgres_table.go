@@ -29,6 +29,9 @@ WHERE a.attnum > 0 AND NOT a.attisdropped
 	AND a.attrelid = coalesce(to_regclass(quote_ident($1)), to_regclass(quote_ident($2) || '.' || quote_ident($3)))
 ORDER BY a.attnum`
 
+// maxEmbeddedBytes bounds a payload within JSON, where it can grow to six times its size.
+const maxEmbeddedBytes = 256 << 10
+
 type postgresColumn struct {
 	quotedName, typeName   string
 	hasDefault, canHoldIDs bool
@@ -51,6 +54,8 @@ type postgresRow struct {
 	object  []byte
 	isSet   []bool
 	refusal error
+	// largeValue, unless nil, is that of the payload column. It is a parameter of its own, and its row a statement of its own.
+	largeValue []byte
 }
 
 func (s *postgresSink) readTable() (*postgresTable, error) {
@@ -59,7 +64,7 @@ func (s *postgresSink) readTable() (*postgresTable, error) {
 	if before, after, _ := strings.Cut(settings.Table, "."); before != "" && after != "" {
 		schema, name = []byte(before), []byte(after)
 	}
-	rows, err := s.execute(readColumns, []byte(settings.Table), schema, name)
+	rows, err := s.execute(readColumns, nil, []byte(settings.Table), schema, name)
 	if err != nil {
 		return nil, fmt.Errorf("read the columns of table %q: %w", settings.Table, err)
 	} else if len(rows) == 0 {
@@ -85,7 +90,7 @@ func (s *postgresSink) readTable() (*postgresTable, error) {
 }
 
 func (t *postgresTable) encodeRow(message task.Message) postgresRow {
-	row := postgresRow{isSet: make([]bool, len(t.columns)), object: make([]byte, 0, len(message.Payload)+len(message.ID)+len(message.Key)+64)}
+	row := postgresRow{isSet: make([]bool, len(t.columns)), object: make([]byte, 0, min(len(message.Payload), maxEmbeddedBytes)+len(message.ID)+len(message.Key)+64)}
 	row.refusal = t.addValue(&row, t.settings.IdColumn, []byte(escapeText(message.ID)))
 	if t.settings.KeyColumn != "" {
 		row.refusal = t.addValue(&row, t.settings.KeyColumn, []byte(message.Key))
@@ -109,15 +114,19 @@ func appendJSONString(encoded []byte, text string) []byte {
 // addValue stores value as it is: as bytes, as JSON or as text, by the type of the column.
 func (t *postgresTable) addValue(row *postgresRow, column string, value []byte) error {
 	index := t.columnIndexes[column]
-	row.isSet[index], row.object = true, append(appendJSONString(append(row.object, ','), column), ':')
-	switch {
-	case t.columns[index].isBinary:
-		row.object = append(hex.AppendEncode(append(row.object, `"\\x`...), value), '"')
-	case !utf8.Valid(value):
+	definition := t.columns[index]
+	switch row.isSet[index] = true; {
+	case !definition.isBinary && !utf8.Valid(value):
 		return fmt.Errorf("the value for column %q is not UTF-8, and the column is no bytea", column)
-	case t.columns[index].isJSONText && !json.Valid(value):
+	case definition.isJSONText && !json.Valid(value):
 		return fmt.Errorf("the value for column %q is not JSON", column)
-	default:
+	case column == t.settings.PayloadColumn && len(value) > maxEmbeddedBytes:
+		row.largeValue = value
+		return nil
+	}
+	if row.object = append(appendJSONString(append(row.object, ','), column), ':'); definition.isBinary {
+		row.object = append(hex.AppendEncode(append(row.object, `"\\x`...), value), '"')
+	} else {
 		row.object = appendJSONString(row.object, string(value))
 	}
 	return nil
@@ -156,32 +165,47 @@ func (t *postgresTable) canShareStatement(first, second postgresRow) bool {
 			return false
 		}
 	}
-	return true
+	return first.largeValue == nil && second.largeValue == nil
 }
 
-// formatInsert returns the statement for the rows without a refusal, the part of it that converts their values, and the parameter
-// of both. They are empty if there are no such rows.
-func (t *postgresTable) formatInsert(rows []postgresRow) (statement, conversion string, parameter []byte) {
+// postgresInsert has a statement, the part of it that converts the values, and the parameters of both.
+type postgresInsert struct {
+	statement, conversion string
+	parameters            [][]byte
+	// formats is nil if all parameters are text.
+	formats []int16
+}
+
+// formatInsert returns the statement for the rows without a refusal. It is empty if there are none.
+func (t *postgresTable) formatInsert(rows []postgresRow) (insert postgresInsert) {
 	rows = slices.DeleteFunc(slices.Clone(rows), func(row postgresRow) bool { return row.refusal != nil })
 	if len(rows) == 0 {
-		return "", "", nil
+		return insert
 	}
+	var parameter []byte
 	for _, row := range rows {
 		parameter = append(append(parameter, ','), row.object...)
 	}
 	parameter[0] = '['
+	insert.parameters = [][]byte{append(parameter, ']')}
 	var names, values, definitions []string
 	for index, column := range t.columns {
-		if slices.ContainsFunc(rows, func(row postgresRow) bool { return row.isSet[index] }) {
-			value, typeName := column.quotedName, column.typeName
-			if column.isJSONText {
-				value, typeName = value+"::"+typeName, "text"
-			}
-			names, values, definitions = append(names, column.quotedName), append(values, value), append(definitions, column.quotedName+" "+typeName)
+		if !slices.ContainsFunc(rows, func(row postgresRow) bool { return row.isSet[index] }) {
+			continue
 		}
+		value, typeName := column.quotedName, column.typeName
+		if rows[0].largeValue != nil && index == t.columnIndexes[t.settings.PayloadColumn] {
+			if value, insert.parameters = "$2", append(insert.parameters, rows[0].largeValue); column.isBinary {
+				insert.formats = []int16{0, 1}
+			}
+			typeName = "text" // The object lacks the field.
+		} else if column.isJSONText {
+			value, typeName = value+"::"+typeName, "text"
+		}
+		names, values, definitions = append(names, column.quotedName), append(values, value), append(definitions, column.quotedName+" "+typeName)
 	}
-	conversion = fmt.Sprintf("SELECT %s FROM pg_catalog.json_to_recordset($1) AS message (%s)", strings.Join(values, ", "), strings.Join(definitions, ", "))
-	statement = fmt.Sprintf("INSERT INTO %s (%s) %s ON CONFLICT (%s) DO NOTHING",
-		t.name, strings.Join(names, ", "), conversion, t.columns[t.columnIndexes[t.settings.IdColumn]].quotedName)
-	return statement, conversion, append(parameter, ']')
+	insert.conversion = fmt.Sprintf("SELECT %s FROM pg_catalog.json_to_recordset($1) AS message (%s)", strings.Join(values, ", "), strings.Join(definitions, ", "))
+	insert.statement = fmt.Sprintf("INSERT INTO %s (%s) %s ON CONFLICT (%s) DO NOTHING",
+		t.name, strings.Join(names, ", "), insert.conversion, t.columns[t.columnIndexes[t.settings.IdColumn]].quotedName)
+	return insert
 }

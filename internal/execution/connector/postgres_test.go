@@ -1,10 +1,12 @@
 package connector
 
 import (
+	"crypto/md5"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,6 +29,7 @@ func TestPostgresSink(t *testing.T) {
 		"fields become columns": testColumns, "refusals": testRefusals, "concurrent owners": testConcurrentOwners, "names stay data": testOddNames,
 		"whole payloads": testPayloadColumn, "unsuitable table": testUnsuitableTable, "stop": testStopAtRefusal, "tls": testPostgresTLS,
 		"domains": testPayloadDomains, "syntax of a value": testSyntaxErrorInValue, "exhausted sequence": testExhaustedSequence,
+		"large payloads": testLargePayloads,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, server) })
 	}
@@ -120,6 +123,32 @@ func testPayloadDomains(t *testing.T, server *servers.Postgres) {
 			CREATE TABLE domain_%[1]s (message_id text PRIMARY KEY, body outer_%[1]s NOT NULL)`, baseType))
 		startPostgresSink(t, server.URL, "domain_"+baseType, "payload_column: body").requireWrite(newMessages("m", payloads...))
 		require.Equal(t, payloads, server.Execute(fmt.Sprintf("SELECT %s FROM domain_%s ORDER BY message_id", expression, baseType)), baseType)
+	}
+}
+
+func testLargePayloads(t *testing.T, server *servers.Postgres) {
+	large := `"` + strings.Repeat(`<\\`, maxEmbeddedBytes) + `"`
+	payloads := []string{"1", large, large, "2", large + "\x00", "3"}
+	for index, test := range []struct {
+		columnType, expression string
+		storedIndexes          []int
+	}{
+		{"bytea", "body", []int{0, 1, 2, 3, 4, 5}}, {"text", "body", []int{0, 1, 2, 3, 5}}, {"jsonb", "body::text", []int{0, 1, 2, 3, 5}}, {"varchar(9)", "body", []int{0, 3, 5}},
+	} {
+		table := fmt.Sprint("large", index)
+		server.Execute(fmt.Sprintf("CREATE TABLE %s (number serial, message_id text PRIMARY KEY, body %s)", table, test.columnType))
+		f := startPostgresSink(t, server.URL, table, "payload_column: body")
+		f.requireWrite(newMessages("m", payloads...))
+		var expected []string
+		for _, stored := range test.storedIndexes {
+			expected = append(expected, fmt.Sprintf("m%d|%x", stored, md5.Sum([]byte(payloads[stored]))))
+		}
+		require.Equal(t, expected, server.Execute(fmt.Sprintf("SELECT message_id, md5(%s) FROM %s ORDER BY number", test.expression, table)), test.columnType)
+		require.Len(t, f.deadLetters, len(payloads)-len(expected))
+
+		definition, err := f.backend.(*sinkBackend).sink.(*postgresSink).readTable()
+		require.NoError(t, err)
+		require.Less(t, len(definition.encodeRow(task.Message{Payload: []byte(large)}).object), 100, "an encoded payload can exceed the server's limit of 1 GiB")
 	}
 }
 
