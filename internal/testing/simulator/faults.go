@@ -47,6 +47,9 @@ type faultInjector struct {
 	cluster *Cluster
 	world   *sim.World
 	budget  faultBudget
+	kinds   []faultKind
+	// link is the network without a fault.
+	link sim.Link
 	// isActive is true during a round.
 	isActive bool
 	// stepFaultChance is the probability that a protocol event or message triggers a fault on its node.
@@ -66,7 +69,7 @@ type faultInjector struct {
 }
 
 func newFaultInjector(cluster *Cluster, counts map[string]int) *faultInjector {
-	f := &faultInjector{eventChoices: targetEvents,
+	f := &faultInjector{eventChoices: targetEvents, kinds: faultKinds, link: cluster.World.Link,
 		cluster: cluster, world: cluster.World, oldDisks: map[string]sim.DiskImage{}, isRetired: map[string]bool{}, counts: counts,
 	}
 	cluster.OnEvent(func(host, message string) {
@@ -118,7 +121,7 @@ func (f *faultInjector) runRound(duration time.Duration, budget faultBudget) {
 	}
 	f.cluster.events.logger.Info("FAULTS END")
 	f.world.Heal()
-	f.world.Link, f.world.CongestionChance = RadioLink, 0
+	f.world.Link, f.world.CongestionChance = f.link, 0
 	for _, host := range f.world.Hosts() {
 		host.SyncDelay, host.MessageTime = 10*time.Millisecond, 0
 		host.Resume()
@@ -169,7 +172,7 @@ var faultKinds = []faultKind{
 }
 
 func (f *faultInjector) injectFault(host *sim.Host) {
-	f.startFault(drawElement(f.world.Random, faultKinds...), host)
+	f.startFault(drawElement(f.world.Random, f.kinds...), host)
 }
 
 func (f *faultInjector) startFault(kind faultKind, host *sim.Host) {
@@ -239,8 +242,11 @@ func (f *faultInjector) degradeNetwork(*sim.Host) func() {
 		Loss:        0.2 * random.Float64(),
 		Duplication: 0.1 * random.Float64(),
 		Reordering:  0.1 * random.Float64(),
+
+		BytesPerSecond: f.link.BytesPerSecond,
+		HasTransport:   f.link.HasTransport,
 	}
-	return func() { f.world.Link = RadioLink }
+	return func() { f.world.Link = f.link }
 }
 
 func (f *faultInjector) slowDisk(host *sim.Host) func() {

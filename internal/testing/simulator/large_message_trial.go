@@ -20,10 +20,18 @@ const (
 )
 
 // RunLargeMessageTrial is RunTrial with payloads that travel in ranges, and with faults in the middle of them.
-func RunLargeMessageTrial(seed uint64) TrialResult {
+func RunLargeMessageTrial(seed uint64) TrialResult { return runLargeMessageTrial(seed, RadioLink) }
+
+// RunLargeMessageTrialOnTransport is RunLargeMessageTrial with the node's own transport, on links of 40 Mbit/s.
+func RunLargeMessageTrialOnTransport(seed uint64) TrialResult {
+	return runLargeMessageTrial(seed, sim.Link{Delay: RadioLink.Delay, Loss: RadioLink.Loss, BytesPerSecond: 5_000_000, HasTransport: true})
+}
+
+func runLargeMessageTrial(seed uint64, link sim.Link) TrialResult {
 	return runTrial(seed, func(t *trial, seed uint64) error {
 		t.useChecksOfFixedGraph()
 		t.hasLargeMessages, t.hasChecksums = true, seed%2 == 0
+		t.editOptions = func(options *Options) { options.Link = link }
 		if err := t.start(seed, rand.New(rand.NewPCG(seed, 9)), drawPipelineFile); err != nil {
 			return err
 		}

@@ -54,6 +54,8 @@ type trial struct {
 	checkProgress func() error
 	checkRecords  func(isComplete bool)
 
+	// editOptions, unless nil, changes the cluster that the trial has drawn.
+	editOptions      func(*Options)
 	wrapLauncher     func(platform.Clock, executor.Launcher) executor.Launcher
 	wrapTask         func(task.Task) task.Task
 	hasSmallDisks    bool
@@ -93,12 +95,16 @@ func (t *trial) start(seed uint64, random *rand.Rand, drawFile func(*rand.Rand) 
 	if random.IntN(100) == 0 {
 		nodeCount = fifteenVoterNodeCount
 	}
-	if t.cluster, err = StartCluster(Options{Seed: seed, NodeCount: nodeCount, Handlers: wrapRegistry(handlers, t.wrapTask), WrapLauncher: t.wrapLauncher}); err != nil {
+	options := Options{Seed: seed, NodeCount: nodeCount, Handlers: wrapRegistry(handlers, t.wrapTask), WrapLauncher: t.wrapLauncher}
+	if t.editOptions != nil {
+		t.editOptions(&options)
+	}
+	if t.cluster, err = StartCluster(options); err != nil {
 		return err
 	}
-	t.counts[fmt.Sprintf("clusters of %02d nodes", nodeCount)]++
+	t.counts[fmt.Sprintf("clusters of %02d nodes", options.NodeCount)]++
 	pipelineFile := drawFile(random)
-	t.cluster.events.logger.Info("TRIAL", "nodes", nodeCount, "pipeline", pipelineFile)
+	t.cluster.events.logger.Info("TRIAL", "nodes", options.NodeCount, "pipeline", pipelineFile)
 	if t.pipeline, err = t.cluster.Submit(pipelineFile); err != nil {
 		return err
 	}

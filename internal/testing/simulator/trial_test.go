@@ -97,6 +97,26 @@ func TestLargeMessagesUnderRandomFaults(t *testing.T) {
 	}
 }
 
+func TestLargeMessagesOnTheTransportUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	const seedCount = 5
+	if totals, count := runTrialsWithDefault(t, seedCount, simulator.RunLargeMessageTrialOnTransport); count >= seedCount {
+		for _, name := range []string{"staged range", "referenced range", "delivered range"} {
+			require.Positive(t, totals[name], name)
+		}
+	}
+}
+
+func TestMeshUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	const seedCount = 6
+	if totals, count := runTrialsWithDefault(t, seedCount, simulator.RunMeshTrial); count >= seedCount {
+		for _, name := range []string{"fault: roam", "fault: lost cell", "fault: cut backhaul"} {
+			require.Positive(t, totals[name], name)
+		}
+	}
+}
+
 func TestSpoolUnderRandomFaults(t *testing.T) {
 	t.Parallel()
 	totals, seedCount := runTrials(t, simulator.RunSpoolTrial)
