@@ -1,7 +1,6 @@
 package client
 
 import (
-	"hash/crc32"
 	"io"
 	"time"
 
@@ -65,7 +64,7 @@ func prepareMessage(message *Message) (staged *furrowv1.StagedPayload, err error
 		message.Reader = nil
 		return nil, err
 	}
-	checksum := crc32.NewIEEE()
+	checksum := producerhash.NewChecksum(nil)
 	err = message.copyPayload(checksum)
 	return &furrowv1.StagedPayload{Size: uint32(size), Checksum: checksum.Sum32()}, err
 }

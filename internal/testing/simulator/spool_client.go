@@ -3,10 +3,10 @@ package simulator
 import (
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"slices"
 
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/producerhash"
 	"furrow.example/furrow/internal/node"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
@@ -113,7 +113,7 @@ func (p *SpoolProducer) appendMessages(service *spool.Service, done func(spool.P
 	}
 	message := whole.Messages[0]
 	added := gateway.PayloadRange{Producer: whole.Producer, Sequence: whole.FirstSequence}
-	added.Size, added.Checksum = len(message.Payload), crc32.ChecksumIEEE(message.Payload)
+	added.Size, added.Checksum = len(message.Payload), producerhash.ComputeChecksum(message.Payload)
 	for added.Data = range slices.Chunk(message.Payload, 100_000) {
 		service.StageRange(whole, message.Key, added, func(int, error) {})
 		added.Offset += len(added.Data)

@@ -1,13 +1,13 @@
 package simulator_test
 
 import (
-	"hash/crc32"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/producerhash"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
 	"furrow.example/furrow/internal/node/dataplane/spool"
 	"furrow.example/furrow/internal/platform"
@@ -50,7 +50,7 @@ func TestIncompletePayloadIsDeletedAtATimeoutOrAReboot(t *testing.T) {
 	t.Parallel()
 	c, data := startCamera(t), make([]byte, gateway.MaxRangeBytes)
 	for _, end := range []func(){c.reboot, func() { c.World.RunFor(time.Minute) }} {
-		require.NoError(t, c.stageRange(gateway.PayloadRange{StagedPayload: gateway.StagedPayload{Size: 1 << 20, Checksum: crc32.ChecksumIEEE(data)}, Data: data}))
+		require.NoError(t, c.stageRange(gateway.PayloadRange{StagedPayload: gateway.StagedPayload{Size: 1 << 20, Checksum: producerhash.ComputeChecksum(data)}, Data: data}))
 		c.capture(1, 0) // Its fsync covers the range.
 		require.Equal(t, 1, c.countPayloadStreams())
 		end()

@@ -90,7 +90,7 @@ func (x *Message) GetStaged() *StagedPayload {
 type StagedPayload struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Size  uint32                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
-	// The CRC-32 of the payload, as zlib and gzip compute it.
+	// The exclusive or of the CRC-32 and the Adler-32 of the payload, as zlib computes them.
 	Checksum      uint32 `protobuf:"fixed32,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

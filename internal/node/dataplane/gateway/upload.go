@@ -2,10 +2,10 @@ package gateway
 
 import (
 	"cmp"
-	"hash/crc32"
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/producerhash"
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 	"furrow.example/furrow/internal/platform"
@@ -27,7 +27,7 @@ var ErrLacksPayload = errcode.New(errcode.Conflict, "a part of the staged payloa
 // StagedPayload names a payload that travels in ranges.
 type StagedPayload struct {
 	Size int
-	// Checksum is the payload's CRC-32.
+	// Checksum is the payload's producerhash.Checksum.
 	Checksum uint32
 }
 
@@ -108,7 +108,7 @@ func (g *Gateway) detachPayload(publish *proxypb.Publish, messages []Message) *u
 	created, message := &upload{readAt: messages[0].ReadAt}, publish.Messages[0]
 	if payload := message.Payload; len(payload) > maxOrderedBytes && g.control.State().HasProtocol4() {
 		created.heldBytes, created.readAt = len(payload), func(offset int) ([]byte, error) { return payload[offset:], nil }
-		message.Payload, message.StagedBytes, message.StagedChecksum = nil, uint32(len(payload)), crc32.ChecksumIEEE(payload)
+		message.Payload, message.StagedBytes, message.StagedChecksum = nil, uint32(len(payload)), producerhash.ComputeChecksum(payload)
 	}
 	if created.readAt == nil {
 		return nil

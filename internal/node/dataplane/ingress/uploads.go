@@ -1,7 +1,6 @@
 package ingress
 
 import (
-	"hash/crc32"
 	"slices"
 	"time"
 
@@ -29,7 +28,7 @@ type upload struct {
 	header *steplogpb.InputRange
 	// data is the start of the payload, and has capacity for all of it. checksum is that of data.
 	data        []byte
-	checksum    uint32
+	checksum    producerhash.Checksum
 	requestTime time.Duration
 }
 
@@ -57,7 +56,7 @@ func (p *ProducerTable) adoptInputPrefix() {
 }
 
 func (p *ProducerTable) addUpload(header *steplogpb.InputRange, data []byte) {
-	p.uploads[header.Producer] = &upload{header: header, data: data, checksum: crc32.ChecksumIEEE(data), requestTime: p.Env.Clock.Now()}
+	p.uploads[header.Producer] = &upload{header: header, data: data, checksum: producerhash.NewChecksum(data), requestTime: p.Env.Clock.Now()}
 	p.expiryAlarm.FireWithin(contendedUploadTimeout)
 }
 
@@ -75,7 +74,8 @@ func (p *ProducerTable) stageRange(c *request.Call, added *steplogpb.InputRange)
 	if knownBytes := int64(len(staged.data)) - int64(added.Offset); knownBytes >= 0 && knownBytes < int64(len(added.Data)) {
 		data := added.Data[knownBytes:]
 		data = data[:min(len(data), int(added.PayloadBytes)-len(staged.data))]
-		staged.data, staged.checksum = append(staged.data, data...), crc32.Update(staged.checksum, crc32.IEEETable, data)
+		staged.data = append(staged.data, data...)
+		_, _ = staged.checksum.Write(data)
 		p.Env.ScheduleAdvance()
 	}
 	c.Complete(&proxypb.Reply{StagedBytes: uint32(len(staged.data))})
@@ -132,9 +132,9 @@ func (p *ProducerTable) resolveStagedPayload(c *request.Call, publish *proxypb.P
 		c.RequestPayload()
 		return false
 	}
-	if delete(p.uploads, publish.Producer); staged.checksum != message.StagedChecksum {
-		c.Fail(errcode.New(errcode.InvalidArgument, "the payload of message %d of producer %q has the CRC-32 %d, expected %d",
-			publish.FirstSequence, publish.Producer, staged.checksum, message.StagedChecksum))
+	if delete(p.uploads, publish.Producer); staged.checksum.Sum32() != message.StagedChecksum {
+		c.Fail(errcode.New(errcode.InvalidArgument, "the payload of message %d of producer %q has the checksum %d, expected %d",
+			publish.FirstSequence, publish.Producer, staged.checksum.Sum32(), message.StagedChecksum))
 		return false
 	}
 	message.Payload = staged.data

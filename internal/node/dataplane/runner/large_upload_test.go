@@ -2,9 +2,11 @@ package runner_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/producerhash"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
 	"furrow.example/furrow/internal/platform"
@@ -120,7 +123,7 @@ func TestStatelessSourceLogsNoLargeInput(t *testing.T) {
 func TestStagedMessageNeedsAllItsBytes(t *testing.T) {
 	t.Parallel()
 	f, payload := startUploadFixture(t, "stateless"), drawPayload(1, 1000)
-	staged := gateway.StagedPayload{Size: len(payload), Checksum: crc32.ChecksumIEEE(payload)}
+	staged := gateway.StagedPayload{Size: len(payload), Checksum: producerhash.ComputeChecksum(payload)}
 	requireStagedBytes := func(expected, offset int, data []byte) {
 		stagedBytes, err := f.stageRange(gateway.PayloadRange{StagedPayload: staged, Producer: "camera", Sequence: 1, Offset: offset, Data: data})
 		require.NoError(t, err)
@@ -169,4 +172,27 @@ func TestPayloadThatCannotFitTheDisksIsRefusedBeforeItsUpload(t *testing.T) {
 	require.ErrorContains(t, err, "payload has 12582912 bytes")
 	require.ErrorContains(t, err, "limit 8388608")
 	require.Zero(t, f.stagedBytes)
+}
+
+// All payloads that end with their own CRC-32 have the same CRC-32.
+func TestAbandonedUploadIsNotTakenForAPayloadWithTheSameCRC(t *testing.T) {
+	t.Parallel()
+	drawFrame := func(seed byte) []byte {
+		content := drawPayload(seed, 1<<20)
+		return binary.LittleEndian.AppendUint32(content, crc32.ChecksumIEEE(content))
+	}
+	abandoned, next := drawFrame(1), drawFrame(2)
+	for _, sentBytes := range []int{len(abandoned), gateway.MaxRangeBytes} {
+		f := startUploadFixture(t, "stateful")
+		added := gateway.PayloadRange{Producer: "camera", Sequence: 1}
+		added.Size, added.Checksum = len(abandoned), producerhash.ComputeChecksum(abandoned)
+		for added.Data = range slices.Chunk(abandoned[:sentBytes], gateway.MaxRangeBytes) {
+			var err error
+			added.Offset, err = f.stageRange(added)
+			require.NoError(t, err)
+		}
+		require.NoError(t, f.publishAndWait("camera", 1, gateway.Message{Payload: next}))
+		f.waitUntil("the result is delivered", func() bool { return len(*f.results) == 1 })
+		require.Equal(t, sentBytes+len(next), f.stagedBytes, "the task has not received the next payload")
+	}
 }

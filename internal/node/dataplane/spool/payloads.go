@@ -1,12 +1,12 @@
 package spool
 
 import (
-	"hash/crc32"
 	"maps"
 	"math"
 	"slices"
 
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/producerhash"
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
 	"furrow.example/furrow/internal/node/dataplane/spool/spoolpb"
 	"furrow.example/furrow/internal/platform"
@@ -66,7 +66,7 @@ func (s *Service) detachPayload(batch *spoolpb.Batch) {
 		s.env.Store.Put(namePayloadStream(batch.PayloadId), uint64(index), chunk)
 	}
 	batch.Messages = []*proxypb.Message{{
-		Key: message.Key, Destination: message.Destination, StagedBytes: uint32(len(message.Payload)), StagedChecksum: crc32.ChecksumIEEE(message.Payload),
+		Key: message.Key, Destination: message.Destination, StagedBytes: uint32(len(message.Payload)), StagedChecksum: producerhash.ComputeChecksum(message.Payload),
 	}}
 }
 

@@ -2,7 +2,6 @@ package spool
 
 import (
 	"fmt"
-	"hash/crc32"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -37,7 +36,7 @@ type staging struct {
 	// The first byteCount bytes have arrived. The stream has all of them but tail.
 	byteCount int
 	tail      []byte
-	checksum  uint32
+	checksum  producerhash.Checksum
 	digest    *xxhash.Digest
 	expiry    *platform.Alarm
 }
@@ -83,6 +82,7 @@ func (s *Service) findStaging(request Request, key string, added gateway.Payload
 		return nil, err
 	}
 	staged := &staging{stagedHeader: header, name: name, payloadID: s.drawPayloadID(), digest: producerhash.NewDigest(header.start.hash, key)}
+	staged.checksum = producerhash.NewChecksum(nil)
 	staged.expiry = platform.NewAlarm(s.env.Clock, func() { s.endStaging(staged) })
 	s.stagings[name], s.stagedBytes = staged, s.stagedBytes+int64(added.Size)
 	s.addPayloadReferences(staged.payloadID, 1)
@@ -90,7 +90,7 @@ func (s *Service) findStaging(request Request, key string, added gateway.Payload
 }
 
 func (s *Service) appendStaged(staged *staging, data []byte) {
-	staged.checksum = crc32.Update(staged.checksum, crc32.IEEETable, data)
+	_, _ = staged.checksum.Write(data)
 	_, _ = staged.digest.Write(data)
 	for len(data) > 0 {
 		index, count := staged.byteCount/chunkBytes, min(len(data), chunkBytes-len(staged.tail))
@@ -118,9 +118,9 @@ func (s *Service) buildStagedBatch(request Request, start, stored position) (bat
 	s.endStaging(staged)
 	end := position{start.sequence + 1, staged.digest.Sum64()}
 	switch {
-	case staged.checksum != staged.Checksum:
-		return nil, errcode.New(errcode.InvalidArgument, "the payload of message %d of producer %q has the CRC-32 %d, expected %d",
-			end.sequence, request.Producer, staged.checksum, staged.Checksum)
+	case staged.checksum.Sum32() != staged.Checksum:
+		return nil, errcode.New(errcode.InvalidArgument, "the payload of message %d of producer %q has the checksum %d, expected %d",
+			end.sequence, request.Producer, staged.checksum.Sum32(), staged.Checksum)
 	case stored == end:
 		return nil, nil
 	case stored != start:

@@ -509,7 +509,7 @@ type InputRange struct {
 	Producer     string                 `protobuf:"bytes,1,opt,name=producer,proto3" json:"producer,omitempty"`
 	Sequence     uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	PayloadBytes uint32                 `protobuf:"varint,3,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
-	// The CRC-32 of the whole payload.
+	// See furrow.v1.StagedPayload.checksum.
 	Checksum      uint32 `protobuf:"fixed32,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	Offset        uint32 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
 	Data          []byte `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
