@@ -10,7 +10,8 @@ import (
 const (
 	// handshakeBytes is what the dialer of one handshake sends.
 	handshakeBytes = 5000
-	// dialBurst is how far the dials for queued messages may run ahead of their spacing. Other dials get half of it.
+	// dialBurst is how far the dials for queued messages may run ahead of their spacing. Those for urgent messages get half as
+	// much more, and so go first. Those without a message get half of it.
 	dialBurst = 200 * time.Millisecond
 )
 
@@ -18,12 +19,20 @@ const (
 // concurrent handshakes lose each other's packets, and repeat them.
 type dialPacer struct{ busyUntil time.Time }
 
-// computeDelay returns how long a dial must wait.
-func (d *dialPacer) computeDelay(now time.Time, isMessageQueued bool) time.Duration {
-	burst := dialBurst
-	if !isMessageQueued {
-		burst /= 2
+// selectDialBurst returns the burst of the next dial to p.
+func (p *peer) selectDialBurst() time.Duration {
+	switch {
+	case p.lanes[laneExpress].queuedBytes+p.lanes[laneUrgent].queuedBytes > 0:
+		return dialBurst * 3 / 2
+	case p.queuedBytes > 0:
+		return dialBurst
+	default:
+		return dialBurst / 2
 	}
+}
+
+// computeDelay returns how long a dial that may run ahead by burst must wait.
+func (d *dialPacer) computeDelay(now time.Time, burst time.Duration) time.Duration {
 	return max(burst, d.busyUntil.Sub(now)) - burst
 }
 
@@ -31,5 +40,5 @@ func (d *dialPacer) computeDelay(now time.Time, isMessageQueued bool) time.Durat
 func (d *dialPacer) recordDial(now time.Time, scale timescale.Scale, uplink platform.Uplink) (mayHedge bool) {
 	spacing := max(scale.ScaleInterval(platform.HandshakeSpacing), uplink.ComputeSendTime(2*handshakeBytes))
 	d.busyUntil = now.Add(max(0, d.busyUntil.Sub(now)) + spacing)
-	return d.computeDelay(now, false) == 0
+	return d.computeDelay(now, dialBurst/2) == 0
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"fmt"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -49,4 +50,20 @@ func TestLostHelloIsNotTakenForCongestion(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDialForAnUrgentMessagePassesThoseForData(t *testing.T) {
+	runInVirtualTime(t, cleanLink, func(t *testing.T, cluster *testCluster) {
+		flows := cluster.startStar(4, false)
+		a := flows[0].from
+		for index := range 500 {
+			name := fmt.Sprint("absent-", index)
+			a.SetAddress(name, fmt.Sprint("127.0.0.1:", 3000+index))
+			a.sendMessage(name, platform.ClassData, 100)
+		}
+		time.Sleep(100 * time.Millisecond)
+		for _, f := range flows {
+			require.Less(t, a.deliverMessage(t, f.to, platform.ClassUrgent, 100).latency, 600*time.Millisecond)
+		}
+	})
 }
