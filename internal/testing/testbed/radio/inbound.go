@@ -27,6 +27,8 @@ type inboundPath struct {
 	queued       []*packet // in the downlink queue, earliest first
 	timer        *time.Timer
 	wakeTime     time.Duration
+	// setSystemTimer, if set, replaces timer.
+	setSystemTimer func(delay time.Duration)
 }
 
 // The methods in this file, except handleTimer, need the radio's mutex.
@@ -159,7 +161,9 @@ func (r *Radio) scheduleWakeup(now time.Duration) {
 		return
 	}
 	path.wakeTime = wakeTime
-	if path.timer == nil {
+	if path.setSystemTimer != nil {
+		path.setSystemTimer(wakeTime - now)
+	} else if path.timer == nil {
 		path.timer = time.AfterFunc(wakeTime-now, r.handleTimer)
 	} else {
 		path.timer.Reset(wakeTime - now)

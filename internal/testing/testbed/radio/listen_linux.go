@@ -29,7 +29,32 @@ func (r *Radio) ListenPacket(address string) (net.PacketConn, error) {
 	if err := errors.Join(err, conn.Close()); err != nil {
 		return nil, fmt.Errorf("listen on %s: %w", address, err)
 	}
+	if err := r.startSystemTimer(); err != nil {
+		return nil, errors.Join(err, socket.Close())
+	}
 	return r.addPort(socket, socket.poll), nil
+}
+
+// startSystemTimer runs the radio by a timerfd until the process ends, so that a packet wakes one thread, as on a real socket.
+func (r *Radio) startSystemTimer() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.inbound.setSystemTimer != nil {
+		return nil
+	}
+	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	if err != nil {
+		return os.NewSyscallError("timerfd_create", err)
+	}
+	connection, _ := os.NewFile(uintptr(descriptor), "timerfd").SyscallConn()
+	go connection.Read(func(uintptr) bool {
+		r.handleTimer()
+		return false
+	})
+	r.inbound.wakeTime, r.inbound.setSystemTimer = never, func(delay time.Duration) {
+		_ = unix.TimerfdSettime(descriptor, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(1, delay)))}, nil)
+	}
+	return nil
 }
 
 // polledSocket is a non-blocking UDP socket. It uses raw system calls, which do not wake the runtime's monitor thread.
