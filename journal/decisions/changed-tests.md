@@ -122,3 +122,40 @@ These had become weaker.
 | `TestSlowStageIsLateByItsBacklog`, the limit of artifacts, format numbers, the timer of protocol 1 | Justified: exact values of new behavior, or a unit test of stored data. |
 | Tests of mixed clusters with protocols 1 and 2 | Justified: such nodes are refused. |
 | The Makefile | Every package still runs. `internal/node` runs without the race detector, and has no goroutine; the simulator's trials with it remain. 32-bit runs are new. |
+
+## Changes after `cb45257d`
+
+An independent model tester read the changed lines of existing tests, and the entries that the previous check had not reached. The verdicts are by reading unless they give a result.
+
+These had become weaker. Each restored assertion passes.
+
+| Test | What was lost | Now |
+| --- | --- | --- |
+| `TestLargeMessagesOnEqualNarrowLinksDegradeNoNode` | Any check of delivery in the runs that show OTHER-38. | Those runs must deliver too. They get more time, which is **still weaker** until that bug is fixed. |
+| `TestTakeoversPrecedeRepairsAfterAMassFailure` | The limit of one round for the last copy of an empty log. | Both limits. |
+| `TestBlockedEventLoopStopsTheSender` | A block of 10 s. Its successor has 4 s, because a loop that reads its own socket is silent meanwhile, and its peers then drop their queues. | `TestLongBlockOfTheEventLoop…` has the 10 s, and requires the report of that drop. That nothing is dropped **no longer holds**. |
+| `TestLargeMessageCrossesSlowLinkOnce` | Protocol 4. | `TestUploadCrossesASlowLinkOnce` has the same payload and 20 s. |
+| `TestPerNodeStagesUnderRandomFaults` | Its operator no longer discarded loss reports while timers were pending. That hid repeated outputs. | Another tester restored it, and fixed the product. |
+
+| Test | Verdict |
+| --- | --- |
+| `TestDelayAndFadesInvolveNoThirdNode` | Justified: a handler that takes 2 s is now silence. The test asserts its premise, an inbox delay above 10 s. |
+| The simulator's tests of drops and handshakes; `TestReadEndsAtDeadline…` | Justified: they described deleted code. The tests of the inbox and the system timer have only moved. |
+| The application of the `epaxos` tests; `TestPowerLossDuringCheckpoint…` | As strict. They follow the new contract, and still crash or corrupt the stored state. |
+| `TestFleetStateIsCompact` | Stricter: 1,000 witness sets instead of at most 600, within the same limits. |
+| The tests of witnesses that now include the owner; `TestNoticesReachDependents…`; the collector's budgets | Justified: exact values of new behavior. |
+| `TestWitnessesAreNearTheHome…` | Stricter for the loss of a cell, and one hop weaker for one witness. That distance is no promise. |
+| `TestOverloadedVotersPrepareNoFailover…` | As strict for an overload. Without one, a successor's own intent now satisfies it too. |
+| `serveSimulatedNode`, `TestSilentNodesAreNotLive…`, `TestOwnerWithALaggingView…` | As strict. Each now establishes the premise that it had assumed. |
+| The former expected failures of HANG-4 and HANG-90 | Stricter, or the same limit. |
+| `TestStatusReportsAMessageThatExceedsTheDisk`, and the sizes of oversized input | Justified by the new limits, whose refusals have tests. |
+| The 40 default seeds of the per-node trial | No failure caused that. 150 new seeds pass. |
+| The testbed's checker | As strict for replicated stages: three copies, at the same events. |
+| The tests of SECURITY-3 and of read-only artifacts | As strict. The remaining leak keeps its expected failure. |
+| `TestLongRoundTripKeepsTheWindowsOfAFastLink` | It checks the estimate, as before. It would not notice if `replog` or `proxy` used the other one again. |
+
+**Gap.** Every random trial ran on the ideal network, without cells. `TestMeshUnderRandomFaults` and `TestLargeMessagesOnTheTransportUnderRandomFaults` now use
+the node's transport. They found no bug in 424 and 60 seeds. With `ShareCell` always false, the former fails in 1 of 40 seeds.
+
+**The gate of protocol 4.** In 40 trials at protocol 3, half with large messages, we decoded the nodes' messages, control commands and unfragmented log records. Five fields were unknown to
+`bbb3013`: `Forward.is_deferred`, `PollReply.depth`, `skips_reply` of a disk mark, and `is_suffix` of a read and its reply. That release may ignore each, and drops such a read for its empty range.

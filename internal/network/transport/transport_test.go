@@ -308,6 +308,22 @@ func TestBlockedEventLoopIsASilentPeer(t *testing.T) {
 	})
 }
 
+func TestLongBlockOfTheEventLoopDropsNoMessageWithoutAReport(t *testing.T) {
+	runInVirtualTime(t, cleanLink, func(t *testing.T, cluster *testCluster) {
+		a, b := cluster.startPair()
+		a.deliverMessage(t, b, platform.ClassData, 100)
+		b.loop.Post(func() { time.Sleep(10 * time.Second) })
+		for range 48 {
+			a.sendMessage("b", platform.ClassData, 256<<10)
+		}
+		time.Sleep(9 * time.Second)
+		require.Positive(t, a.Stats().DropCount)
+		require.Empty(t, a.listReconnects())
+		waitUntil(t, func() bool { return len(a.listReconnects()) == 1 })
+		a.deliverMessage(t, b, platform.ClassData, 100)
+	})
+}
+
 func TestSendToAddressReachesAnyNodeIncludingTheSender(t *testing.T) {
 	runInVirtualTime(t, cleanLink, func(t *testing.T, cluster *testCluster) {
 		a, b := cluster.startNode("a"), cluster.startNode("b")

@@ -31,10 +31,10 @@ func TestLargeMessagesOnEqualNarrowLinksDegradeNoNode(t *testing.T) {
 			c.Node(c.getOwner(c.source)).Gateway.Publish(c.source, fmt.Sprint("large", index), 1, nil, messages, func(gateway.ProducerPosition, error) {})
 			c.World.RunFor(40 * time.Second)
 		}
-		if eventCounts["node degraded"] == 0 { // The moves delay the messages.
-			require.Equal(t, len(c.published)+3, len(c.consumer.Results))
+		if degradedCount += eventCounts["node degraded"]; eventCounts["node degraded"] > 0 { // The moves delay the messages.
+			c.waitUntil("all results arrive", func() bool { return len(c.consumer.Results) >= len(c.published)+3 })
 		}
-		degradedCount += eventCounts["node degraded"]
+		require.Equal(t, len(c.published)+3, len(c.consumer.Results))
 	}
 	knownbug.ExpectFailure(t, "OTHER-38", degradedCount == 0)
 }

@@ -249,7 +249,9 @@ func TestTakeoversPrecedeRepairsAfterAMassFailure(t *testing.T) {
 	usualDelay := measureRepairDelay(10, 1, 0)
 	require.Greater(t, measureRepairDelay(10, 1, minMassFailureCount), usualDelay+timescale.BaseTimeout)
 	require.Less(t, measureRepairDelay(10, 2, minMassFailureCount), usualDelay+2*testRound, "the last copy is repaired at once")
-	require.Less(t, measureRepairDelay(0, 1, minMassFailureCount), measureRepairDelay(0, 1, 0)+testRound, "a repair is paced, not deferred")
+	emptyLogDelay := measureRepairDelay(0, 1, 0)
+	require.Less(t, measureRepairDelay(0, 2, minMassFailureCount), emptyLogDelay+testRound, "the last copy of an empty log is repaired at once")
+	require.Less(t, measureRepairDelay(0, 1, minMassFailureCount), emptyLogDelay+testRound, "a repair is paced, not deferred")
 }
 
 func TestWritesOfOneFsyncShareOneReply(t *testing.T) {

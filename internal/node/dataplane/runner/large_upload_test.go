@@ -120,6 +120,14 @@ func TestStatelessSourceLogsNoLargeInput(t *testing.T) {
 	require.Less(t, f.loggedBytes, len(payload)/10)
 }
 
+func TestUploadCrossesASlowLinkOnce(t *testing.T) {
+	t.Parallel()
+	f, payload := startUploadFixture(t, "stateless"), drawPayload(1, 600_000)
+	f.World.Link.BytesPerSecond = int64(len(payload)) / 20
+	require.NoError(t, f.publishAndWait("camera", 1, gateway.Message{Payload: payload}))
+	require.Equal(t, len(payload), f.stagedBytes)
+}
+
 func TestStagedMessageNeedsAllItsBytes(t *testing.T) {
 	t.Parallel()
 	f, payload := startUploadFixture(t, "stateless"), drawPayload(1, 1000)
