@@ -185,6 +185,23 @@ Three changes shorten a lost standby; none was measured alone on real processes,
 - A successor without a replica asks for the last 96 KiB of the log with its claim. Sending them with the replica's fence was worse, because a cold path needs 200 ms for them, and the adoption waited.
 - That successor was not told of the standby's loss, and chose it as a follower and as a source. Simulated, its log now opens at 687 ms instead of 709, and at most at 964 instead of 1,099.
 
+## Other scenarios
+
+Single runs on real processes, on cores that other work shared. None broke a promise.
+
+| Scenario, seed; commit | False failovers / fades | Failover p50 / p99, ms | Target of the p99 |
+| --- | --- | --- | --- |
+| `double_loss`, 21; `897ee472` | 0 / 128 | 535 / **1,225** | 1,000 |
+| `double_loss`, 72; `b9809c41` | 0 / 146 | 542 / **1,175** | |
+| `narrowband`, 31 and 32; `897ee472` | 0 / 43; 0 / 46 | 3,102 / **11,190**; 3,152 / **8,600** | 6,000 |
+| `degraded_radio`, 51; `be145b7b` | 0 / 259 | 2,119 / **4,580**; its latency p99 was 42 s | 3,500 |
+| `scarce_cpu`, 52; `be145b7b` | 0 / 107 | 1,708 / 3,387 | 5,000 |
+| `gray_failures`, 73; `b9809c41` | 0 / 194 | No loss; a latency p99 of 1,146 | |
+| `mesh_faults`, 71; `b9809c41` | 1 / 286: a voter's at the cut, without any local suspicion | The lost zone: 4,488 / **7,499**, mostly in the replay | 2,000 |
+
+The p99 of `double_loss` is the slowest of 67 or 88 samples. It is a source that lost its standby too, whose successor has no replica. In the second run, several slow samples had no
+claim, 13 to 14 s after the previous loss. That is when witnesses are replaced, but the log level could not confirm it.
+
 ## The remaining tail
 
 The 20 slowest of 621 single losses on 96 real nodes, at two and a half times the churn of `field_half`, took 781 to 1,584 ms. Only 11 of all logs opened more than 200 ms after the first verdict.
@@ -201,3 +218,11 @@ new standbys of the busiest pipeline, which fetch their inputs at 5% loss, and s
 
 Not tried: a local verdict from three of four observers, which would reach nine in ten suspects of a dropout, but gives up the veto of a single observer; a new standby that fetches its missing entries at the suspicion;
 and renewing at once when a rival claim has passed an assigned successor, which today waits 2 s.
+
+## Open: verdicts after a restart of 1,000 nodes
+
+In a run on 500 machines, all nodes restarted. The quorum returned at 0 s, and the joins committed from 1 to 7 s. `restartSettleTime` ended at about 3 s, and the voters logged over 700 verdicts. No suspicion
+came with them, so we take them for audits that a new incarnation answered before its join. Tasks then moved to standbys instead of staying on their restarted owners, and each needed a repair. The settle time should
+last while many joins still arrive. That also delays every assignment, so it needs a measurement at that size.
+
+In the same run, single pipelines stalled throughout a one-way partition of 50 nodes. Each of those nodes got its verdict or was Down already. The stalls were not traced.
