@@ -232,7 +232,7 @@ func (s *directorySource) processFile(tree *directoryTree, found foundFile, step
 
 // takeFile only stores the new version of a file whose content has been taken under its name.
 func (s *directorySource) takeFile(file *os.File, size int64, found foundFile, step *sourceStep) error {
-	current, content := &takenFile{isRefused: size > task.MaxMessageBytes, contentHash: uint64(size), damageCount: step.damageCount}, []byte(nil)
+	current, content := &takenFile{isRefused: size > step.maxInputBytes, contentHash: uint64(size), damageCount: step.damageCount}, []byte(nil)
 	if !current.isRefused {
 		_ = file.Sync() // A power loss would leave a part of the file, which is another content. A read-only medium refuses the call.
 		var status unix.Stat_t

@@ -158,6 +158,23 @@ func TestDirectorySourceKeepsFilesWhoseOutputsMayBeDamaged(t *testing.T) {
 	require.NoFileExists(t, f.camera+"/after")
 }
 
+func TestDirectorySourceRefusesAFileAboveTheSpoolLimit(t *testing.T) {
+	t.Parallel()
+	f := newDirectoryFixture(t)
+	f.spoolLimitBytes = 4
+	f.writeFiles("12345", "large")
+	f.writeFiles("1234", "small")
+	f.startSource("delete: true")
+	f.requireOutputs("small=1234")
+	f.runCallbacks()
+	f.requireNoOutput()
+	require.Equal(t, []string{"large=furrow.too_large:5"}, f.deadLetters)
+
+	f.spoolLimitBytes = 5
+	require.NoError(t, os.Chtimes(f.camera+"/large", time.Time{}, time.Unix(1, 0)))
+	f.requireOutputs("large=12345")
+}
+
 func TestDirectorySourceCannotReachTheFilesOfItsNode(t *testing.T) {
 	t.Parallel()
 	f := newDirectoryFixture(t)

@@ -37,8 +37,9 @@ type fixture struct {
 	entries executor.EntryOverlay
 	tokens  []uint64
 	wakeups chan struct{}
-	// damageCount is that of the next steps.
-	damageCount uint64
+	// damageCount and spoolLimitBytes are those of the next steps.
+	damageCount     uint64
+	spoolLimitBytes int64
 	// outputs and deadLetters have the form KEY=PAYLOAD.
 	outputs, deadLetters []string
 }
@@ -157,7 +158,7 @@ func (f *fixture) poll() error {
 		default:
 		}
 	}
-	err := f.backend.Process([]executor.Step{{Entries: &f.entries, OnInput: wake, DamageCount: f.damageCount}}, func(result executor.Result) error {
+	err := f.backend.Process([]executor.Step{{Entries: &f.entries, OnInput: wake, DamageCount: f.damageCount, SpoolLimitBytes: f.spoolLimitBytes}}, func(result executor.Result) error {
 		f.addResult(result)
 		return nil
 	})

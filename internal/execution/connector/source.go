@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -35,8 +36,10 @@ type sourceStep struct {
 	wake func()
 	// damageCount is that of the executor.Step.
 	damageCount uint64
-	result      executor.Result
-	byteCount   int
+	// maxInputBytes is the size above which an input is refused. One that exceeds the spools could block the next stage for ever.
+	maxInputBytes int64
+	result        executor.Result
+	byteCount     int
 	// writes has the changes of the source's entries. A nil value deletes one.
 	writes    map[string][]byte
 	callbacks []func() error
@@ -51,7 +54,7 @@ func (s *sourceStep) isEmpty() bool {
 }
 
 func (s *sourceStep) emit(key string, payload []byte) {
-	if len(key) > task.MaxKeyBytes || len(payload) > task.MaxMessageBytes {
+	if len(key) > task.MaxKeyBytes || int64(len(payload)) > s.maxInputBytes {
 		s.refuseInput(key, int64(len(payload)))
 		return
 	}
@@ -60,7 +63,7 @@ func (s *sourceStep) emit(key string, payload []byte) {
 
 // refuseInput reports an input of size bytes that no message can hold.
 func (s *sourceStep) refuseInput(key string, size int64) {
-	s.logger.Printf("input %.200q was refused: it has %d bytes and a key of %d, and the limits are %d and %d", key, size, len(key), task.MaxMessageBytes, task.MaxKeyBytes)
+	s.logger.Printf("input %.200q was refused: it has %d bytes and a key of %d, and the limits are %d and %d", key, size, len(key), s.maxInputBytes, task.MaxKeyBytes)
 	s.result.DeadLetters = append(s.result.DeadLetters,
 		executor.Output{Key: key[:min(len(key), task.MaxKeyBytes)], Payload: fmt.Append(nil, tooLargePrefix, size)})
 }
@@ -93,6 +96,7 @@ func (b *sourceBackend) Process(steps []executor.Step, report func(executor.Resu
 		b.source.restoreState(entries)
 	}
 	step := &sourceStep{instance: b.instance, wake: steps[0].OnInput, damageCount: steps[0].DamageCount, writes: map[string][]byte{}}
+	step.maxInputBytes = min(task.MaxMessageBytes, cmp.Or(steps[0].SpoolLimitBytes, task.MaxMessageBytes))
 	if err := b.source.poll(step); err != nil {
 		return b.newRetry(err)
 	}

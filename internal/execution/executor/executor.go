@@ -115,6 +115,8 @@ type Step struct {
 	OnInput func()
 	// DamageCount changes, for a per-node source, whenever its node may have lost outputs of earlier steps, whose commit callbacks still run.
 	DamageCount uint64
+	// SpoolLimitBytes is, for a per-node source, the limit of its node's spools.
+	SpoolLimitBytes int64
 
 	// addSimulatedTime is nil outside the simulator.
 	addSimulatedTime func(time.Duration)

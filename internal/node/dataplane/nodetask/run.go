@@ -123,6 +123,7 @@ func (r *run) connectParts(history *steplog.History, spooled *outputs) {
 		Router: r.router, Retention: r.retention, Throttle: r.throttle, OnDeadLetter: func() {},
 		AfterAcknowledged: func(callback func()) { r.appender.AfterCommit(func() { feed.AfterAcknowledged(callback) }) },
 		GetDamageCount:    r.task.node.Spools.GetDamageCount,
+		SpoolLimitBytes:   r.task.node.Spools.GetUsage().LimitBytes,
 		TimerScope:        fmt.Sprintf("%s/%x/%d", r.Self.Name, r.Self.Incarnation, r.Epoch),
 	})
 	r.code = supervisor.NewRunning(r.supervisor, supervisor.RunningConfig{

@@ -51,7 +51,7 @@ func (o *sourceOperator) Run(_ []*Step, _ executor.BatchLimit, done func(Outcome
 	calls := o.newCalls(batch, executor.BatchLimit{})
 	calls[0].Store, calls[0].OnInput, o.hasInput = o.Keyed, o.signalInput, false
 	if o.GetDamageCount != nil {
-		calls[0].DamageCount = o.GetDamageCount()
+		calls[0].DamageCount, calls[0].SpoolLimitBytes = o.GetDamageCount(), o.SpoolLimitBytes
 	}
 	o.callHandler(calls, done, func(returned callResults) {
 		outcome := o.encodeResults(batch, returned, encodeKeyedEffects)

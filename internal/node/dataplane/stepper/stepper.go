@@ -68,8 +68,9 @@ type Config struct {
 	OnDeadLetter func()
 	// AfterAcknowledged runs callback once all that derives from the records so far is on three nodes. Only a per-node task has it.
 	AfterAcknowledged func(callback func())
-	// GetDamageCount returns executor.Step.DamageCount. Only a per-node task has it.
-	GetDamageCount func() uint64
+	// GetDamageCount and SpoolLimitBytes provide those of executor.Step. Only a per-node task has them.
+	GetDamageCount  func() uint64
+	SpoolLimitBytes int64
 	// TimerScope is a part of the ids of new timers. It separates those of per-node tasks, which share a task id, and whose logs can be rolled back.
 	TimerScope string
 }
