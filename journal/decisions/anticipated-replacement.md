@@ -30,6 +30,6 @@ Simulated: 60 nodes in 12 zones, the pipelines of `field_peak`, one loss every 5
 | The same on the real transport, six seeds | 722 | 518 / 588 / 922 | 793 a run | 597,141 a run |
 | **Two and a half, once all but one report**; five of those seeds | 606 | 505 / 571 / 809 | 927 a run | +0.5% |
 
-The sixth run of the last row ended at a duplicated message, which the simulated client did not expect. With about 600 samples, the p99 is mostly noise.
+The sixth run of the last row ended when the transport repeated a call of a simulated client, as it may. `be145b7b` lets that client ignore the repetition. With about 600 samples, the p99 is mostly noise.
 
 The random trials of `replog` now include such replacements and their reversals. 600 seeds found no violation.
