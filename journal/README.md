@@ -53,6 +53,8 @@ bug, named by its id where it has one. [Open leads](open-leads.md) are suspicion
 ## Consensus, membership and placement
 
 - [Dissemination of the control state](decisions/control-dissemination.md)
+- [Nodes that start together, and bursts of submissions](decisions/cluster-formation.md)
+- [The control plane at 2,000 to 10,000 nodes](decisions/control-plane-scale.md)
 - [Quorum loss, bootstrap and forced recovery](decisions/control-quorum-loss.md)
 - [Control state: conflict keys, deduplication and memory](decisions/control-state.md)
 - [EPaxos with and without the fast path](decisions/epaxos-fast-path.md)

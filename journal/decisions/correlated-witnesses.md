@@ -1,10 +1,10 @@
 # Correlated witnesses
 
-Status: modeled, not built. `make models` repeats the searches and prints the table.
+`make models` repeats the searches and prints the table of availability.
 
 ## Problem
 
-Each node prefers one witness set for all of its logs, so the five tasks of a pipeline need five independent majorities. After the loss of 44% of the nodes, each exists with a
+Each node preferred one witness set for all of its logs, so the five tasks of a pipeline needed five independent majorities. After the loss of 44% of the nodes, each exists with a
 probability of 0.66, and 7 to 20% of the goodput remained. The proposal: groups of at most 16 tasks of a pipeline prefer the same members.
 
 ## Result
@@ -20,9 +20,9 @@ The bounds, state counts and omissions are in [local verdicts](local-verdicts.md
 | An owner abandons its set when the batch fails | An earlier copy of the proposal commits, and the owner stays on witnesses that the record does not name. |
 | A witness's reply counts for every claim in the batch | It has rejected one of them, so two claimants hold one ballot. |
 
-## The rule, for docs/replicated-log.md
+## The rule
 
-Add to rule 6: "The tasks of a pipeline prefer the same witnesses, in groups of at most 16, with a minority in each zone. Each task has its own set, generation and ballots. A batch
+Rule 6 says: "The tasks of a pipeline prefer the same witnesses, in groups of at most 16, with a minority in each zone. Each task has its own set, generation and ballots. A batch
 of requests or of proposals is checked, answered and counted for each task, and only a task's owner adds it to one."
 
 `SetWitnesses` already checks each task, and one proposal already covers all logs of a node. The log's messages already travel in batches, with a reply for each.
@@ -32,7 +32,7 @@ of requests or of proposals is checked, answered and counted for each task, and 
 Pipelines that can run, in percent; in parentheses, tasks. `internal/testing/logmodel/availability` draws 1,000 losses with 100 pipelines each. Placement is random and spread over the zones.
 A pipeline has five tasks, and needs all. A task needs all three replicas, or one of them and a witness majority. A test compares the estimate with the binomial distribution.
 
-| Nodes, zones | Loss | Sets per node (today) | Sets per pipeline | Limit of the replicas |
+| Nodes, zones | Loss | Sets per node | Sets per pipeline | Limit of the replicas |
 | --- | --- | --- | --- | --- |
 | 2,000, 40 | 44% of the nodes | 12.6 (66.2) | **42.3** (66.2) | 64.1 (91.5) |
 | | The same, 16 tasks in a pipeline | 0.2 (66.2) | 15.9 (66.3) | 24.1 (91.5) |
@@ -45,25 +45,50 @@ A pipeline has five tasks, and needs all. A task needs all three replicas, or on
 | | 6 zones | 3.2 (50.0) | 31.0 (49.9) | 62.3 (91.0) |
 | 60, 3 | 1 zone and 6 random nodes | 59.0 (89.2) | 85.8 (88.7) | 95.9 (99.2) |
 
-Today's 12.6% lies within the measured 7 to 20%. The share of tasks stays the same; their failures only coincide. **The gain ends at 42%, not at the replicas' 64%**,
+The 12.6% lies within the measured 7 to 20%. The share of tasks stays the same; their failures only coincide. **The gain ends at 42%, not at the replicas' 64%**,
 because a third of the groups still lose their majority. Below a loss of a sixth, there is almost nothing to gain. The estimate ignores capacity, the control quorum, classes of nodes and stale sets.
 Pipelines are independent in it. If nearby pipelines choose the same few members, the mean stays and the variance grows.
 
+## What was built
+
+The preference is a function of the control state, so owners agree without a message. It is the acceptable recorded set of the group that has the most members up, or else a new one by rendezvous hashing.
+So the first owner that replaces a stale set decides for the others. The plan had been to follow the group's first task, whose owner may be the one that is absent.
+
+- A new set hashes all nodes once, in about 0.2 ms at 2,000. Sampling by index was not used: owners whose views differ in one node would get different sets.
+- A set of which under a third would be chosen again is replaced. That covers a cluster that has grown, a new home, and the sets of `bbb3013`.
+- On a mesh, the home and its adjacent cells get two members each before farther cells do, and no cell gets a majority.
+- **The group's owners and standbys come first.** We had kept the rule that an owner is no witness, because it is absent when its witnesses are needed. That was a wrong guess: a loss of a fixed size that spares the owners has taken more of the others.
+  With the holders of the logs as witnesses, the two conditions of a task tend to hold together.
+- From 100 nodes, one restarted witness counts only as stale.
+
+## Availability of whole nodes
+
+`mass_loss` in the simulator, 20 seeds each. The ratio is that of the worst 5 s, which include the failovers. The simulator still had its own model of the transport.
+
+| Witnesses | `goodput_ratio`: mean (range) | Results/s in the fault, of 150 |
+| --- | --- | --- |
+| For each node | 0.17 (0 to 0.45) | 34 |
+| For each group, without its owners | 0.30 (0.09 to 0.55) | 58 |
+| **For each group, owners and standbys first** | 0.38 (0.18 to 0.54) | 75 |
+@REAL
+
+In eight traced seeds of the second row, the pipelines that had a replica and a witness majority of each task ran again within 4 s, but for one pipeline, and for the seed that also lost the voters' quorum.
+What remains is chance: three copies of five tasks all survive in about two thirds of the pipelines.
+
 ## Cost
 
-These are not measured. A node's failover now involves the sets of about eight groups instead of one, so its claims share fewer batches and need more sessions. A lost witness makes each owner of the group propose by itself,
-and one proposal carries a member list for each group. In return, a task that moves keeps its witnesses. Today each move is followed by a replacement, which closes the range and blocks claims meanwhile.
+`go test ./internal/testing/simulator -run '^$' -bench WitnessTraffic -benchtime 1x -nodes 150`, one seed, against `71a77803`. The figures are for each moved task.
 
-## Build plan
+| | Sets for each node | For each group |
+| --- | --- | --- |
+| Changes of witnesses | 6.5 | 3.4 |
+| Claims and bids | 89 | 54 |
+| Manifests | 262 | 161 |
+| Batches of all log messages | 481 | 507 |
+| Messages of consensus and the tree; their kB | 1,024; 157 | 1,149; 121 |
+| Peers that a node's logs have sent to | 89 | 106 |
 
-Nothing stored or sent has to change, and an old node that moves a task back to its own set is harmless.
+A task that moves keeps its witnesses, so they change half as often. But an owner's changes no longer share their batches or their proposal. Two measures keep that from growing with the cluster; [their gains](control-plane-scale.md#what-each-change-gains) are large at 2,000 nodes.
+`SetWitnessesByDelta` names the kept members of a recorded set by a bit each, and fails if the hash of the result differs. From 100 nodes, one voter collects the changes for a failure timeout, which prolongs the time without claims by as much.
 
-1. `controlplane/placement/witnesses.go`: `ChooseWitnesses` takes the task. Its group is the pipeline and a block of 16 tasks, in an order that a rescale disturbs little. The rendezvous key names the group instead of the owner.
-2. Today's preference is cached in the node and depends on its history, so two owners would disagree. Derive it from the control state instead: take the recorded set of the group's first task while `needsNewWitnesses`
-   accepts it. Otherwise keep its valid members, and fill up by rendezvous. Sample candidates; ranking 2,000 nodes takes 1.8 ms for each group.
-3. `costWitnessOwner` covers the owners of the whole group, but a move onto a witness must not cause a replacement. Keep the limits for zones and voters.
-4. `dataplane/replog`: `review.go`, `failover.go` and `status.go` ask for each log. `MustReplaceWitnesses` takes the preferred set. A valid set that merely differs from the group's is replaced as optional work.
-5. `controlstate.internWitnesses` shares slices among an owner's tasks; share them within the pipeline, or the state grows. `checkSessions` must keep sessions with up to 11 nodes for each group.
-6. Measure messages for each moved task, the bytes of `SetWitnesses` and the sessions of a node against today's sets. Combine the proposals of several owners only if that shows a need.
-
-Plant in `test/defects`: key the preference by the owner, caught by a test that the group's sets become equal; drop the zone limit; check only the first task's epoch in `SetWitnesses.apply`; clear `next` when a proposal fails.
+`make defects` plants: a preference for each task; no limit for a zone; an epoch check of only the first task; no check of the hash; and a set that is abandoned when its proposal times out.
