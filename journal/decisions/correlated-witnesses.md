@@ -70,7 +70,9 @@ So the first owner that replaces a stale set decides for the others. The plan ha
 | For each node | 0.17 (0 to 0.45) | 34 |
 | For each group, without its owners | 0.30 (0.09 to 0.55) | 58 |
 | **For each group, owners and standbys first** | 0.38 (0.18 to 0.54) | 75 |
-@REAL
+
+With real processes (`6afe2e6e`, 12 shared cores), seeds 911 to 915 gave 0.46, 0.41, 0.40, 0.44 and 0.31, a mean of 0.40. Seeds 916 to 920 gave 0.35, 0.64, 0.28, 0.46 and 0.34, a mean of 0.41. No run broke a promise.
+Earlier runs with witnesses for each node had 0.07 and 0.20. So the target of 0.40 is met without a margin, and five other seeds may miss it.
 
 In eight traced seeds of the second row, the pipelines that had a replica and a witness majority of each task ran again within 4 s, but for one pipeline, and for the seed that also lost the voters' quorum.
 What remains is chance: three copies of five tasks all survive in about two thirds of the pipelines.
