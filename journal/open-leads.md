@@ -35,7 +35,7 @@
   publish of 600 KiB at 1 Mbit/s took 47 s, and repeated its upload twice. A Python spool batch of heavily escaped keys and 16 MiB may exceed the request limit.
 - `publish --spool` to a remote node needs its first batch spooled within `--timeout`, even while it uploads (HANG-86). The start of an import does not
   extend that timeout either; one into 1,024 partitions timed out twice on a loaded host.
-- In HANG-90's case, the senders' nodes also grew, to 750 MiB. Keyed timers on a full disk ran at about 250 steps a second.
+- Large messages [miss their targets](decisions/large-messages.md#what-remains) for failover and latency. Keyed timers on a full disk ran at about 250 steps a second.
 - During a replacement of the whole fleet on small disks, a log of 27 MB stayed under-replicated for over 90 s, and its status gave no reason (one run).
 - A `pipeline resume` may still stop a task that waits for an undone change, while its code starts, it is unplaced, or its owner does not answer (HANG-93).
 - A `consume` without `--follow` may get `NOT_FOUND` after it has read results, if a first response arrives after the deletion of all its tasks (LOSS-48).

@@ -13,10 +13,6 @@
 **Gap.** An independent model tester of connectors wrote 99,000 entries under a key of 4 KiB, which took over 1.5 GiB. The log repeats the
 key in each write and timer, so the limit of 128 MiB now counts it too (`TestKeyOfEachKeyedTimerCountsTowardTheStepSize`).
 
-**What remains.** Each subscription that reads the log decodes its own copy of a large output, so memory grows with the number of
-reading stages (expected failure: `TestReadingStagesShareTheMemoryOfALargeOutput` in `proxy`).
-Two small changes were rejected without an implementation. Sharing decoded payloads leaves each feed's own buffer for the field in progress. Queuing a whole
-committed record beyond the credit helps only readers that have caught up, and lets a stalled one retain 128 MiB. A fix needs one decoder for several feeds.
-
-An independent model tester of the core showed the same for the partitions of one stage, because each feed also decodes the outputs for the others. A backlog of images of 12 MiB took 605 MiB
-for 64 partitions and 1.4 GiB for 128, against 200 MiB for one. `005bf5f` has it too. It needs the same fix, which was not attempted.
+**Large outputs.** Each subscription that read the log decoded its own copy of a large output, also of one for another partition. An independent model tester of the core measured 605 MiB
+for a backlog of images of 12 MiB and 64 partitions, 1.4 GiB for 128, and 200 MiB for one. A feed now [skips large payloads](../decisions/large-messages.md#design), and its session reads one fragment at a time
+(`TestReadersOfALargeOutputNeitherReadNorHoldItsPayload`).

@@ -62,7 +62,7 @@ func (d defect) writeOverlay(t *testing.T) (overlayPath string) {
 }
 
 func TestCatalogMatchesTheSource(t *testing.T) {
-	for _, planted := range slices.Concat(catalog, scarcityCatalog, connectorCatalog, takeoverCatalog, perNodeCatalog) {
+	for _, planted := range slices.Concat(catalog, scarcityCatalog, connectorCatalog, takeoverCatalog, perNodeCatalog, largeMessageCatalog) {
 		t.Run(planted.name, func(t *testing.T) {
 			planted.mutateSources(t)
 			testFiles, err := filepath.Glob(filepath.Join(repositoryRoot, planted.check.directory, "*_test.go"))
@@ -78,7 +78,7 @@ func TestEveryDefectIsCaught(t *testing.T) {
 	if !*isPlanting {
 		t.Skip("run `make defects`")
 	}
-	for _, planted := range slices.Concat(catalog, scarcityCatalog, connectorCatalog, takeoverCatalog, perNodeCatalog) {
+	for _, planted := range slices.Concat(catalog, scarcityCatalog, connectorCatalog, takeoverCatalog, perNodeCatalog, largeMessageCatalog) {
 		t.Run(planted.name, func(t *testing.T) {
 			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", planted.writeOverlay(t),
 				"-run", "^"+planted.check.testName+"$", "./"+planted.check.directory)

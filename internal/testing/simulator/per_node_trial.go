@@ -139,7 +139,7 @@ func (t *perNodeTrial) spoolFrame(camera *drone) {
 	random := t.cluster.World.Random
 	paddingBytes := drawElement(random, 0, 0, 0, 100, 20_000)
 	if random.IntN(100) == 0 && !t.hasSmallDisks {
-		paddingBytes = 300_000
+		paddingBytes, camera.producer.StagesPayloads = 300_000, len(t.diskLossCounts)%3 > 0
 	}
 	spooled := frame{frameID: frameID{Index: len(t.diskLossCounts)}}
 	t.diskLossCounts = append(t.diskLossCounts, t.faults.diskLossCount)
