@@ -23,7 +23,7 @@ A subscriber resumes at its offset, also from another owner, because it receives
 **Admission.** An inbox admits 8 MiB of messages beyond their edges' windows, or one message. The others wait in their senders' logs. Three rules prevent a deadlock: the edge that a replay waits for is always admitted,
 unreadable edges do not count against readable ones, and a message without progress is evicted. Each eviction doubles the timeout, so that slow senders cannot evict each other forever.
 
-**Uploads.** The owner stages ranges in memory, since its handler will need the whole payload there. Staging changes no state: an ordinary `Publish` names the payload by its size and CRC-32, and is deduplicated as before.
+**Uploads.** The owner stages ranges in memory, since its handler will need the whole payload there. Staging changes no state: an ordinary `Publish` names the payload by its size and checksum, and is deduplicated as before.
 A stateful source also logs the ranges as they arrive, as its *input prefix*. The step then has only the rest, and a new owner continues the upload after the prefix.
 A checkpoint ends the prefix, which thus never holds back a trim. A step whose payload does not start with the prefix, byte for byte, logs all of it. A stateless source logs no input.
 
@@ -34,15 +34,19 @@ Fragments of large payloads have 32 KiB, since a follower forwards only whole en
 
 ## Measurements
 
-`frames_4mib` and `frames_16mib`, on a busy shared host. Each cell has the slowest failover of `frames`, the latency p99 of `urgent`, and the largest RSS. The first three rows are single runs on two cores, and differ in more than their code.
+Seeds 901 to 903, one run each, on one core of a busy shared host, with data directories on tmpfs. Most runs used over 85% of that core, so the figures partly measure the host. Before is `12fefb16`, and after is `1f8a2bf6`; they also differ in other changes.
 
-| Version | 4 MiB | 16 MiB |
-| --- | --- | --- |
-| Before; disk | 8.7 s, 1.0 s, 103 MiB | 45 s, 1.1 s, 282 MiB |
-| Ranges and the input prefix; disk | 7.4 s, 1.2 s, 86 MiB | 27 s and 38 s, 3.3 s, 233 MiB |
-| Aligned forwarding, with a doubled window; tmpfs | 5.8 s, 0.84 s, 84 MiB | 26 s, 0.85 s, 255 MiB |
-FINALROWS
-| Target | 5 s, 0.7 s, 96 MiB | 20 s, 0.7 s, 160 MiB |
+| Scenario | Figure | Target | Before | After |
+| --- | --- | --- | --- | --- |
+| `frames_4mib` | Slowest failover, s | 5 | 6.2, 10.2, 10.9 | 4.9, **6.0, 7.2** |
+| | Latency p99 of `urgent`, s | 0.7 | 0.67, 1.25, 1.61 | **0.96, 0.93, 1.01** |
+| | Largest RSS, MiB | 96 | 103, 96, 112 | 86, 85, 87 |
+| `frames_16mib` | Slowest failover, s | 20 | 39, 45, 26 | 14, **24, 29** |
+| | Latency p99 of `urgent`, s | 0.7 | 0.97, 0.61, 1.11 | **0.84, 0.88, 0.91** |
+| | Largest RSS, MiB | 160 | 191, 182, 224 | 145, 123, 142 |
+
+Before, one run missed the delivery deadline. Seed 1 is worse than these: 7.5 s, 1.9 s and 99 MiB for 4 MiB, and 33 and 38 s, 1.0 and 1.2 s, 183 and 141 MiB for 16 MiB.
+With two clusters on one core, one of two runs of `frames_16mib` missed the deadline for a frame, whose stateless source changed its owner six times. An earlier run that overlapped with another had four violations and an overdue message; its report was overwritten, so their kinds are unknown.
 
 **The targets for failover and latency are missed.** In the simulator, with the real transport and no other traffic, a frame of 4 MiB takes 5.05 s, and one of 16 MiB 18.4 s.
 The transport reaches about 1.85 MB/s over two lossy hops, so hardly any time is left for the failover.
@@ -63,7 +67,7 @@ All in that simulation.
 In the order of the expected gain:
 
 1. **The transport's rate under loss** bounds every figure above.
-2. **Moves ignore bytes in flight.** The balancer moves tasks of `frames` in the middle of a frame. Add the staged and uncommitted bytes to the cost of a move. A standby whose replica ends within a record also counts as not ready.
+2. **Moves ignore bytes in flight.** The balancer moves tasks of `frames` in the middle of a frame, and a stateless source then needs the whole upload again. Add the staged and uncommitted bytes to the cost of a move. A standby whose replica ends within a record also counts as not ready.
 3. **Large writes share `ClassData` with small ones**, and so delay other pipelines. A lane of their own also needs the log's polls and progress checks on that lane, or it would look like a stall.
 4. **An incomplete record is discarded at a failover.** Its step runs again, and replicates all of its outputs again. Reusing the fragments needs a comparison of the new record with them, and a new rule in the log's model.
 5. **`Fetch` and `FetchLocal` return whole results**, so the node that answers holds one. Add an offset and a maximum size to the request. Python should then stage from 1 MiB, as Go does.

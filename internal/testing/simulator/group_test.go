@@ -62,7 +62,7 @@ func (c *batchedChain) processMessage(ctx task.Context, message task.Message) er
 	case "fail":
 		return errors.New("bad tile")
 	case "large":
-		for range 3 {
+		for range 6 {
 			ctx.Emit("", make([]byte, 12<<20))
 		}
 	default:

@@ -52,7 +52,7 @@ func TestLargeStepIsWrittenGraduallyAndCommitsAtomically(t *testing.T) {
 
 func TestStepAboveTheLimitFailsItsMessage(t *testing.T) {
 	t.Parallel()
-	f, _ := startTilingChain(t, 450, 300_000)
+	f, _ := startTilingChain(t, 951, 300_000)
 	f.publish(1, 0)
-	require.Contains(t, f.waitForState(f.middle, taskstatus.Failed).Reason, "step of 135000000 bytes exceeds the limit of 134217728")
+	require.Contains(t, f.waitForState(f.middle, taskstatus.Failed).Reason, "step of 285300000 bytes exceeds the limit of 285212672")
 }
