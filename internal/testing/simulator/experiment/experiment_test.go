@@ -14,6 +14,7 @@ const testInputRate = 50
 
 func loadTinyScenario(t *testing.T) *scenario.Scenario {
 	definition := loadScenario(t, smallFieldPath)
+	definition.Seed += *seedOffset
 	definition.Duration, definition.Pipelines[0].Count, definition.Pipelines[0].InputRate = 6*time.Second, 3, testInputRate
 	for index := range definition.Nodes {
 		definition.Nodes[index].Count = 3
