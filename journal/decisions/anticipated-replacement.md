@@ -33,3 +33,9 @@ Simulated: 60 nodes in 12 zones, the pipelines of `field_peak`, one loss every 5
 The sixth run of the last row ended when the transport repeated a call of a simulated client, as it may. `be145b7b` lets that client ignore the repetition. With about 600 samples, the p99 is mostly noise.
 
 The random trials of `replog` now include such replacements and their reversals. 600 seeds found no violation.
+
+## Independent check
+
+An independent model tester confirmed by reading that both changes go through `openSegment`, and that the returning follower's earlier replies do not count (rule 3).
+The model of replication allows any replica set at any time, so two changes include a reversal before or after the first manifest is durable. With the product's commit rule, only its random walks had two
+changes and a takeover. `make models` now searches that too, for four nodes and one entry: 7,453,487 states, and no violation. 3,000 new seeds of the trials of `replog` pass.

@@ -159,3 +159,6 @@ the node's transport. They found no bug in 424 and 60 seeds. With `ShareCell` al
 
 **The gate of protocol 4.** In 40 trials at protocol 3, half with large messages, we decoded the nodes' messages, control commands and unfragmented log records. Five fields were unknown to
 `bbb3013`: `Forward.is_deferred`, `PollReply.depth`, `skips_reply` of a disk mark, and `is_suffix` of a read and its reply. That release may ignore each, and drops such a read for its empty range.
+
+**Read without a finding:** the batches of a [timer series](timer-series.md), the fixes of SECURITY-3 and OTHER-37, delayed fsyncs, the WAL's cache and the readers that share its memory,
+snapshots in short events, and claims on a local verdict. Reading found [an ignored fsync failure](../bugs/ignored-fsync-failure.md) and [payloads with equal CRCs](../bugs/staged-payloads-with-equal-crc.md).

@@ -46,6 +46,7 @@ func TestInvariantsHoldInAllStates(t *testing.T) {
 		{false, addDelivery(newBounds(withoutSpare, 3, 1, limits{takeovers: 1})), []string{stepAnnounce}},
 		{true, newBounds(withoutSpare, 3, 1, limits{takeovers: 2, followerChanges: 1}), []string{stepCommitByThirdOwner}},
 		{true, endAtAdoption(newBounds(withoutSpare, 4, 1, limits{takeovers: 1, followerChanges: 1, repairs: 1, rollbacks: 1})), []string{stepRepair}},
+		{true, newBounds(withoutSpare, 4, 1, limits{takeovers: 1, followerChanges: 2}), []string{stepCommitBeforeManifest, stepCommitAfterTakeover, stepRelease}},
 		{true, endAtAdoption(newBounds(withSpare, 4, 2, limits{takeovers: 1, trims: 2})), []string{stepTrim, stepAdoptFromAlternates}},
 		{true, endAtAdoption(newBounds(withSpare, 4, 2, limits{takeovers: 1, rollbacks: 1, diskLosses: 1})), []string{stepAdoptFromAlternates}},
 		{true, endAtAdoption(newBounds(withSpare, 4, 2, limits{takeovers: 1, followerChanges: 1})), []string{stepCommitBeforeManifest, stepAdoptFromAlternates}},
