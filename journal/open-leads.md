@@ -12,9 +12,8 @@
 - On 1,000 machines (`6afe2e6e`), `cluster status` gave no answer within 20 s during a partition and a restart. Two causes are possible. `callSelectedNode` abandons a call each time that its node is detached and another is not.
   And if the voters do not answer, the node asks all others itself, 64 at a time, without a limit on the total time.
 - In the same run, a voter was listed as absent for 50 s and was not replaced. It was up, but overloaded and 16 s behind. A slow voter that is neither down nor degraded stays a voter.
-- In `mesh_faults`, degradations cause 100 to 200 moves in most runs. In one traced run (seed 803), all 18 came within 4 s of the roams, and 17 hit nodes that had not roamed.
-  The busiest cell and link were above 90% for one second each, and lags were 230 to 550 ms. So a short burst on a shared cell counts as lasting evidence; see also
-  [OTHER-38](bugs/other-38-own-load-degrades-a-node.md).
+- With another random stream, `TestStandbyIsColdWhileItsTaskHasABacklog` timed out before the standby was hot again, and a subscription in
+  `TestConsumerThatFirstSubscribesDuringAReplacementIsToldOnce` never opened. Both came from one unpublished version of the placement's sampling, and are not traced.
 - A full node evicts no complete artifact that is unused. On disks of 128 MiB, the fourth model of 16 or 20 MiB within ten minutes was refused, even after the deletion of
   its predecessors' pipelines. The error advises a higher `disk-limit`, and not to wait.
 - Placement ignores the artifacts of other stages. A task that does not fit beside them must fail to start before it moves, and tries only eight nodes.

@@ -132,6 +132,15 @@ An echo of such a node lags by only 300 to 400 ms, so a peer with an ordinary la
 The second was chosen. The owner variant now meets the target; owner and standby still misses the maximum of 5 s. The other variants were not
 run again. The change shifted the timing of one simulator seed, which exposed an [unrelated bug](slow-voters.md#timeouts-that-outlasted-an-overload).
 
+A later transport repaired a lost echo so quickly that its lag at 40% loss was about the tolerated 100 ms. On 36 simulated seeds:
+
+| Version | Lossy owners that stay up for 6 s | Runs with a degradation or a move when all nodes have the fault |
+| --- | --- | --- |
+| Unchanged | 3 | 0 |
+| The lag of a lossy node counts twice | 0 | 3, of the lossy fault alone |
+| Its tolerance is 30 ms | 0 | 2 |
+| **The same, unless the episode's mean lag exceeds 200 ms** | 0 | 1: a slow link whose overflow looks like loss, as in [OTHER-38](../bugs/other-38-own-load-degrades-a-node.md) |
+
 ## Code that does not start on one node
 
 | Option | Result |
