@@ -18,3 +18,7 @@ outputs paused 13 times. For a minute after a discard, batches are now sized as 
 **Behind a timer.** A random trial found that a keyed task with an expired timer never reached that discard. The timer had priority, the batch returned to the queue without limiting
 the next one, and so formed again every 10 s. A requeued batch now sets the same limit (`TestBatchThatATimerHasPrecededRunsInSmallerOnes`).
 That test passes on `bbb3013`, so this was probably a regression of [OTHER-30](other-30-slow-messages-in-large-batch.md), whose fix lets timers run before requeued messages.
+
+**Groups.** Seed 18 of `TestGroupsUnderRandomFaults` restarted a stateless task: eight steps of a group had 393 kB of outputs for 33 kB of inputs, on a disk of 4 MiB. A group cannot end at the limit on its results,
+and its limit on inputs ignored the last batch's expansion. That limit now includes it (`TestGroupShrinksWithTheExpansionOfItsSteps`). The messages of a stateless or keyed task also return to the queue
+without a restart, in batches of at most half the size, so that a model stays loaded (`TestOversizedBatchOfATaskWithoutReplayKeepsItsInstance`). The pause of 10 s remains, and a stateful task still restarts.

@@ -92,6 +92,51 @@ func TestBatchThatExceedsTheDiskRunsInSmallerOnes(t *testing.T) {
 	}
 }
 
+func TestOversizedBatchOfATaskWithoutReplayKeepsItsInstance(t *testing.T) {
+	t.Parallel()
+	launchCount := 0
+	c := startSingleStage(t, func(task.Config) (task.Task, error) {
+		launchCount++
+		return task.Batched{Task: expandMessage, MaxSize: 32, MaxWait: time.Second, Compute: computeEmptyResults}, nil
+	})
+	c.setDiskCapacity(admissionDiskBytes)
+	c.requireDelivery()
+	launchCount = 0
+	isDiscarded := false
+	c.OnEvent(func(_, message string) {
+		isDiscarded = isDiscarded || message == "steps discarded for lack of disk space"
+	})
+	for range 32 {
+		c.publishPayload("key", "expand")
+	}
+	c.waitForResults(len(c.published))
+	c.World.RunFor(time.Second)
+	require.Len(t, c.consumer.Results, len(c.published))
+	require.True(t, isDiscarded)
+	require.Zero(t, launchCount)
+}
+
+func computeEmptyResults(messages []task.Message) ([]task.BatchResult, error) {
+	return make([]task.BatchResult, len(messages)), nil
+}
+
+func TestGroupShrinksWithTheExpansionOfItsSteps(t *testing.T) {
+	t.Parallel()
+	c := startSingleStage(t, func(task.Config) (task.Task, error) {
+		return task.Batched{MaxSize: 32, MaxWait: time.Second, Compute: computeEmptyResults, Task: task.Func(func(context task.Context, message task.Message) error {
+			return expandMessage(context, task.Message{Key: message.Key, Payload: []byte("expand")})
+		})}, nil
+	})
+	c.setDiskCapacity(admissionDiskBytes)
+	c.OnEvent(func(_, message string) { require.NotEqual(t, "steps discarded for lack of disk space", message) })
+	for _, count := range []int{1, 32} {
+		for range count {
+			c.publishPayload("key", string(make([]byte, 1000)))
+		}
+		c.waitForResults(len(c.published))
+	}
+}
+
 // The timer precedes the batch that does not fit, which then returns to the queue instead of being discarded.
 func TestBatchThatATimerHasPrecededRunsInSmallerOnes(t *testing.T) {
 	t.Parallel()

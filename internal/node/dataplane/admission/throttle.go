@@ -29,7 +29,9 @@ type Throttle struct {
 	// maxDiscardedBytes is the largest step of the last batch whose effects were discarded, at discardTime.
 	maxDiscardedBytes int64
 	discardTime       time.Duration
-	timerPriority     timerPriority
+	// maxStepCount bounds the batches that follow that one.
+	maxStepCount  int
+	timerPriority timerPriority
 	// maxLiveBytes bounds keyed state while a disk is nearly full.
 	maxLiveBytes int64
 	// isBlocked means that disk space, and not the window of uncommitted entries, stopped the last batch.
@@ -69,6 +71,8 @@ func (t *Throttle) FollowPipeline() {
 type Limit struct {
 	// A batch ends with the input that reaches ByteCount, or before one that is larger than MaxInputBytes.
 	ByteCount, MaxInputBytes int64
+	// DiskByteCount is what the disks alone would allow of ByteCount. It is 0 if they have space for only one input.
+	DiskByteCount int64
 	// IsTimerOnly means that the batch must be one expired timer, which may free space.
 	IsTimerOnly bool
 }
@@ -95,7 +99,7 @@ func (t *Throttle) getBatchLimit(nextInputBytes int64) Limit {
 	case t.lastBatchIndex > log.CommitIndex() && log.IsLagging(): // Batches grow with the lag, and cost less per input.
 	case log.HasCapacity() && stepBytes <= smallBytes && requiredBytes <= space.FreeBytes:
 		batchBytes := min(log.CountFreeWindowBytes(), executor.MaxBatchBytes, smallBytes)
-		return Limit{ByteCount: max(1, int64(float64(batchBytes)/t.expansion)), MaxInputBytes: smallBytes}
+		return Limit{ByteCount: max(1, int64(float64(batchBytes)/t.expansion)), MaxInputBytes: smallBytes, DiskByteCount: int64(float64(smallBytes) / t.expansion)}
 	case !t.Env.IsLogOpen || log.UncommittedBytes() > 0 || log.IsReservationPending():
 	case t.mayUseReserve(requiredBytes):
 		return Limit{ByteCount: 1, MaxInputBytes: nextInputBytes}
@@ -117,7 +121,7 @@ func (t *Throttle) LimitStepCount(stepCount int) int {
 	if t.maxDiscardedBytes == 0 || t.Env.Clock.Now()-t.discardTime > discardLimitDuration {
 		return stepCount
 	}
-	return int(max(1, min(int64(stepCount), t.admittedSpace.FreeBytes/2/t.countRequiredBytes(0, t.maxDiscardedBytes))))
+	return int(max(1, min(int64(stepCount), int64(t.maxStepCount), t.admittedSpace.FreeBytes/2/t.countRequiredBytes(0, t.maxDiscardedBytes))))
 }
 
 func (t *Throttle) countRequiredBytes(inputBytes, stepBytes int64) int64 {

@@ -1,6 +1,10 @@
 package admission
 
-import "time"
+import (
+	"time"
+
+	"furrow.example/furrow/internal/execution/executor"
+)
 
 const (
 	// discardTimeout outlasts the replacement of a full follower, and a compaction that lags.
@@ -44,7 +48,7 @@ const (
 	Wait Decision = iota
 	// Append logs it.
 	Append
-	// Requeue discards its effects, so that a timer can free space before its messages run again.
+	// Requeue discards its effects, so that its messages run again in smaller batches, or after a timer has freed space.
 	Requeue
 	// Discard ends its instance. The first batch of the next one has one step.
 	Discard
@@ -70,7 +74,11 @@ func (t *Throttle) Decide(batch *Batch, hasKeyedTimer func() bool) Decision {
 	case t.needsDiscard(batch):
 		t.Env.Logger.Warn("steps discarded for lack of disk space", "task", t.Env.ID.String(), "step_bytes", batch.stepBytes)
 		t.limitNextBatches(batch)
-		return Discard
+		if batch.IsStateful || !batch.CanRequeue {
+			return Discard
+		}
+		t.maxStepCount = max(1, batch.stepCount/2) // The instance stays, so its batches do not start with one step again.
+		return Requeue
 	}
 	return Wait
 }
@@ -78,6 +86,7 @@ func (t *Throttle) Decide(batch *Batch, hasKeyedTimer func() bool) Decision {
 // limitNextBatches keeps the inputs of batch from forming an equal one when they run again.
 func (t *Throttle) limitNextBatches(batch *Batch) {
 	t.discardedBytes, t.maxDiscardedBytes, t.discardTime = batch.firstStepBytes, batch.maxStepBytes, t.Env.Clock.Now()
+	t.maxStepCount = executor.MaxBatchSteps
 }
 
 // needsDiscard reports whether the log has no more space to free, or needs a snapshot for that.

@@ -25,9 +25,7 @@ const groupTimeFactor = 6
 func (m *Machine) takeGroups(maxTimerSteps int, limit admission.Limit) []*Step {
 	traits := m.instance.Traits.Batch
 	maxSteps := m.Throttle.LimitStepCount(max(1, min(groupTimeFactor*m.sizer.messageSteps, executor.MaxBatchSteps)/traits.MaxSize) * traits.MaxSize)
-	if limit.ByteCount > 1 { // Otherwise the disks have space for only one input.
-		limit.ByteCount = max(limit.ByteCount, min(limit.MaxInputBytes, maxGroupBytes))
-	}
+	limit.ByteCount = max(limit.ByteCount, min(limit.DiskByteCount, maxGroupBytes))
 	batch := m.inputs.takeBatch(maxSteps, maxTimerSteps, limit)
 	if len(batch) == 0 || batch[0].control != nil || batch[len(batch)-1].Logged.GetTimer() != nil || m.inputs.needsOwnBatch(batch[0]) {
 		return batch
