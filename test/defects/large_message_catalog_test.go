@@ -20,7 +20,7 @@ var largeMessageCatalog = []defect{
 	{
 		name:     "P1 accept a staged payload with another checksum",
 		file:     "internal/node/dataplane/ingress/uploads.go",
-		original: "staged.checksum != message.StagedChecksum {",
+		original: "staged.checksum.Sum32() != message.StagedChecksum {",
 		mutated:  "false {",
 		check:    check{"internal/node/dataplane/runner", "TestStagedMessageNeedsAllItsBytes", "Error"},
 	},
