@@ -103,6 +103,7 @@ bug, named by its id where it has one. [Open leads](open-leads.md) are suspicion
 - [Torn pages and damaged records](decisions/disk-damage.md)
 - [One event loop per node, behind one platform interface](decisions/event-loop.md)
 - [CPU of an idle node](decisions/idle-cpu.md)
+- [The transport on the event loop, and one processor](decisions/reactor.md)
 - [The count of limits and tuning constants](decisions/message-path-constants.md)
 - [A node's memory](decisions/node-memory.md)
 - [Publish throughput on loopback](decisions/publish-throughput.md)
@@ -129,6 +130,7 @@ bug, named by its id where it has one. [Open leads](open-leads.md) are suspicion
 - [Fault scenarios after the fixes of protocol 3](decisions/fault-scenarios.md)
 - [Independent check of the promises](decisions/independent-check.md)
 - [Load experiments in the simulator](decisions/load-experiments.md)
+- [The node's own transport in the simulator](decisions/simulated-transport.md)
 - [Why the 600-node runs use several machines](decisions/many-machines.md)
 - [Comparing with Flink, JetStream and Restate](decisions/peer-comparison.md)
 - [Emulating the radio inside each process](decisions/radio-emulator.md)

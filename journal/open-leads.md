@@ -9,6 +9,8 @@
 
 ## Hang
 
+- After a restart of 1,000 nodes, the voters needed 10 to 22 s to hear each other. [Two changes](decisions/reactor.md#after-a-restart-of-a-large-fleet) address that, but were not run at that size.
+- In the simulator, all of `degraded_radio` without churn has a latency p99 of about 30 s, and needs over 30 s to drain; a third of it has 8 s. The cause is not traced.
 - On 1,000 machines (`6afe2e6e`), `cluster status` gave no answer within 20 s during a partition and a restart. Two causes are possible. `callSelectedNode` abandons a call each time that its node is detached and another is not.
   And if the voters do not answer, the node asks all others itself, 64 at a time, without a limit on the total time.
 - In the same run, a voter was listed as absent for 50 s and was not replaced. It was up, but overloaded and 16 s behind. A slow voter that is neither down nor degraded stays a voter.

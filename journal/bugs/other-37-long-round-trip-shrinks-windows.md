@@ -20,7 +20,7 @@ The versions ran concurrently on eight cores of a busy host, in three rounds of 
 | At most 10 ms, which nearly ignores the window | 166, 161, 176, 155, 170, 180 | 168 |
 
 The last two differ by less than their spread. The last was not adopted, because it changes the first bursts on narrow links, and was not run on them.
-**The remaining 10% against `bbb3013` was not traced.**
+The simulator later showed [a cause of about half of the remaining 10%](../decisions/simulated-transport.md#the-open-misses-of-scarce-radios).
 
 | `narrowband`, seeds 12, 13, 14, three cores each | Before | After | Seed 12 again |
 | --- | --- | --- | --- |

@@ -22,6 +22,6 @@ TLS and fsync run on other goroutines.
 - `Store.Get` is a synchronous read on the loop. It keeps the protocols simple and usually hits the page cache, but a
   cold read on slow flash delays heartbeats by that read.
 - Map iteration order must never reach a message or a timer. `TestSeedReproducesTheRun` fails when it does.
-- The simulator replaces the WAL and the transport with models of their contracts. Those two have their own fault tests.
+- The simulator replaces the WAL with a model of its contract, so the WAL has its own fault tests. It [runs the transport](simulated-transport.md).
 - Checkpoints and large values are ordinary log entries. The design gave them a separate transfer path; as entries they
   need no replication, repair or deletion logic of their own.
