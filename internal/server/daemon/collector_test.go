@@ -17,7 +17,7 @@ func TestMemoryLimitFollowsLiveHeap(t *testing.T) {
 func TestSmallHeapMayFillTheBudgetWithGarbage(t *testing.T) {
 	const liveBytes = 10 << 20
 	percent, limitBytes := new(collectorPolicy).chooseSettings(heapSample{liveBytes: liveBytes})
-	require.InDelta(t, limitBytes, liveBytes+liveBytes*percent/100, 4<<20)
+	require.InDelta(t, limitBytes, liveBytes+liveBytes*int64(percent)/100, 4<<20)
 }
 
 func TestLargePayloadsDoNotRaiseTheAllowedGarbage(t *testing.T) {
