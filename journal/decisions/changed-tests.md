@@ -149,13 +149,15 @@ These had become weaker. Each restored assertion passes.
 | `serveSimulatedNode`, `TestSilentNodesAreNotLive…`, `TestOwnerWithALaggingView…` | As strict. Each now establishes the premise that it had assumed. |
 | The former expected failures of HANG-4 and HANG-90 | Stricter, or the same limit. |
 | `TestStatusReportsAMessageThatExceedsTheDisk`, and the sizes of oversized input | Justified by the new limits, whose refusals have tests. |
+| `TestStepAboveTheLimit…`, `TestGroupWhoseResultsExceed…` | As strict: their outputs exceed the raised limit. |
+| `TestMQTTSourceDropsWhatItHasCommitted…` | **Weaker** by design: a run of equal messages from the first packet id is now kept, and has its own test. That prefers a duplicate to a loss. |
 | The 40 default seeds of the per-node trial | No failure caused that. 150 new seeds pass. |
 | The testbed's checker | As strict for replicated stages: three copies, at the same events. |
 | The tests of SECURITY-3 and of read-only artifacts | As strict. The remaining leak keeps its expected failure. |
 | `TestLongRoundTripKeepsTheWindowsOfAFastLink` | It checks the estimate, as before. It would not notice if `replog` or `proxy` used the other one again. |
 
 **Gap.** Every random trial ran on the ideal network, without cells. `TestMeshUnderRandomFaults` and `TestLargeMessagesOnTheTransportUnderRandomFaults` now use
-the node's transport. They found no bug in 424 and 60 seeds. With `ShareCell` always false, the former fails in 1 of 40 seeds.
+the node's transport. The former found no bug in 734 seeds, and the latter found [OTHER-39](../bugs/other-39-longer-path-keeps-a-small-window.md) in one of 370. With `ShareCell` always false, the former fails in 1 of 40 seeds.
 
 **The gate of protocol 4.** In 40 trials at protocol 3, half with large messages, we decoded the nodes' messages, control commands and unfragmented log records. Five fields were unknown to
 `bbb3013`: `Forward.is_deferred`, `PollReply.depth`, `skips_reply` of a disk mark, and `is_suffix` of a read and its reply. That release may ignore each, and drops such a read for its empty range.

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/testing/knownbug"
 )
 
 func TestPathForgetsAnUplinkQueueThatWasOnlyJitter(t *testing.T) {
@@ -37,4 +39,21 @@ func TestWindowRecoversFromDelayInBothDirectionsBeforeTheLongRebasePeriod(t *tes
 		require.Less(t, now.Sub(start), longRebasePeriod/2)
 	}
 	require.Equal(t, initialWindow, path.WindowBytes())
+}
+
+func TestWindowRecoversFromALongerPathDespiteRandomLoss(t *testing.T) {
+	const initialRTT, longerRTT, roundsPerLoss = 4 * time.Millisecond, 36 * time.Millisecond, 25
+	path, now := NewUplink(time.Now()).NewPath(time.Now()), time.Now()
+	path.RecordHandshake(initialRTT)
+	for round := range int(3 * longRebasePeriod / longerRTT) {
+		now = now.Add(longerRTT)
+		path.SetBytesInFlight(path.WindowBytes())
+		require.False(t, path.CanSend(false))
+		path.RecordAck(now, path.WindowBytes(), longerRTT, longerRTT)
+		if round%roundsPerLoss == 0 {
+			path.RecordLoss(packetBytes, longerRTT)
+		}
+	}
+	t.Logf("the window has %d bytes, and the least round trip is %v", path.WindowBytes(), path.GetMinRTT())
+	knownbug.ExpectFailure(t, "OTHER-39", path.WindowBytes() >= initialWindow/2)
 }
