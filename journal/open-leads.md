@@ -6,16 +6,21 @@
 
 - On a starved host, one run of `field_half` on `005bf5f` [reported P1](decisions/fault-scenarios.md#the-last-code) for a step that ran again. It is not traced, so its cause may remain. All messages arrived.
 - A second deletion of WAL files, between their restoration and the node's next open, finds no descriptor that holds them. The disk then counts as lost or rolled back.
+- A forced recovery that undoes the addition of a per-node stage deletes that stage's state without a report.
+- After a rollback of its disk, a per-node task computes from the earlier state, so outputs that follow the operator's `spool discard` can repeat uploaded ones. So can a restored timer that emits only at its second expiry.
 
 ## Hang
 
 - After a restart of 1,000 nodes, the voters needed 10 to 22 s to hear each other. [Two changes](decisions/reactor.md#after-a-restart-of-a-large-fleet) address that, but were not run at that size.
 - In the simulator, all of `degraded_radio` without churn has a latency p99 of about 30 s, and needs over 30 s to drain; a third of it has 8 s. The cause is not traced.
-- On 1,000 machines (`6afe2e6e`), `cluster status` gave no answer within 20 s during a partition and a restart. Two causes are possible. `callSelectedNode` abandons a call each time that its node is detached and another is not.
+- With 1,000 nodes on 500 machines (`6afe2e6e`), `cluster status` gave no answer within 20 s during a partition and a restart. Two causes are possible. `callSelectedNode` abandons a call each time that its node is detached and another is not.
   And if the voters do not answer, the node asks all others itself, 64 at a time, without a limit on the total time.
+- In the same run, voters [declared restarted nodes failed](decisions/local-verdicts.md#open-verdicts-after-a-restart-of-1000-nodes), and single pipelines stalled throughout a one-way partition.
 - In the same run, a voter was listed as absent for 50 s and was not replaced. It was up, but overloaded and 16 s behind. A slow voter that is neither down nor degraded stays a voter.
 - With another random stream, `TestStandbyIsColdWhileItsTaskHasABacklog` timed out before the standby was hot again, and a subscription in
   `TestConsumerThatFirstSubscribesDuringAReplacementIsToldOnce` never opened. Both came from one unpublished version of the placement's sampling, and are not traced.
+- Removing a per-node stage holds its backlog even in range, 21 of 21,891 messages in one run. Renaming an MQTT source without `client_id` leaves the broker's backlog in the old session.
+- On a node that has rebooted out of range, no role can read why its per-node sink waits.
 - A full node evicts no complete artifact that is unused. On disks of 128 MiB, the fourth model of 16 or 20 MiB within ten minutes was refused, even after the deletion of
   its predecessors' pipelines. The error advises a higher `disk-limit`, and not to wait.
 - Placement ignores the artifacts of other stages. A task that does not fit beside them must fail to start before it moves, and tries only eight nodes.
