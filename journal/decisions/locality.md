@@ -49,6 +49,10 @@ Single runs on real processes at `caa16e14`, on 12 cores of a shared host. `mesh
 | | Latency p50 / p99 of the whole run, ms | 621 / 5,721 | 270 / 1,117 | |
 | | Mean cell; mean link | 56%; 48% | 41%; 14% | |
 
+**In the simulator, the full size did not sustain load 1.5 in its first 45 s.** 81% of the owners were at home after the warmup, and 87% 15 s later. Most cells were full, and the latency p99 was 23 s.
+Whether it catches up within the scenario's 4.5 minutes is not known. The remaining tasks also moved slowly once the load had ended. By reading, a move whose proposal times out under the overload leaves
+its mark in the task's record, which keeps its owner from another attempt for a minute (`mayBeMoving` in `homer.startNextChange`).
+
 The two hosts at 88 and 90% lengthen those timings. Where the time of the lost zone goes, as the median of each phase:
 
 | Phase, ms | Suspicion | Verdict | Consensus | Notice | Replay | Commit | Delivery | All |
@@ -112,6 +116,7 @@ that is not the disk's. The cost is that a whole cell with slow CPUs or radios i
 
 ## Open
 
+- An owner could retry its own abandoned move at once.
 - A spread that follows the backhaul's headroom: wide while the links are idle, narrow when one is full.
 - A full cell gives no pipeline to an emptier neighbor. With the uneven rates of `mesh_quarter` that might gain a tenth.
 - The Python client does not search for its cell. It counts as being in that of its node.
