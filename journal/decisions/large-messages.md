@@ -46,7 +46,11 @@ Seeds 901 to 903, one run each, on one core of a busy shared host, with data dir
 | | Largest RSS, MiB | 160 | 191, 182, 224 | 145, 123, 142 |
 
 Before, one run missed the delivery deadline. Seed 1 is worse than these: 7.5 s, 1.9 s and 99 MiB for 4 MiB, and 33 and 38 s, 1.0 and 1.2 s, 183 and 141 MiB for 16 MiB.
-With two clusters on one core, one of two runs of `frames_16mib` missed the deadline for a frame, whose stateless source changed its owner six times. An earlier run that overlapped with another had four violations and an overdue message; its report was overwritten, so their kinds are unknown.
+With two clusters on one core, one of two runs of `frames_16mib` missed the deadline for a frame, whose stateless source changed its owner six times. An earlier run that overlapped with another had four violations and an overdue message; its report was overwritten.
+
+An independent model tester then ran two to four clusters on each core. A frame whose producer times out at the deadline yields four violations, all of Liveness, which fits that run.
+Six of 18 runs also reported P1, for frames that had not reached their reader when the testbed ended after 30 s without any arrival. That wait now grows with the largest message, to 191 s here.
+In ten more runs with three or four clusters on a core, on those seeds and others, all missed the deadline, arrivals paused for up to 110 s, and no frame was lost or stuck.
 
 **The targets for failover and latency are missed.** In the simulator, with the real transport and no other traffic, a frame of 4 MiB takes 5.05 s, and one of 16 MiB 18.4 s.
 The transport reaches about 1.85 MB/s over two lossy hops, so hardly any time is left for the failover.

@@ -16,6 +16,13 @@ const (
 	maxStallRoundTrips = 125
 )
 
+// Overdue messages count as lost or stuck after minStuckTimeout without any arrival, plus stuckTransferCount times the
+// time that the largest message needs on a node's link. It crosses several shared links, and again after each failover.
+const (
+	minStuckTimeout    = 30 * time.Second
+	stuckTransferCount = 24
+)
+
 // evaluation feeds the ordered history to the checker and to the measurements.
 type evaluation struct {
 	*session
@@ -32,6 +39,7 @@ type evaluation struct {
 	measuredEdgeBytes           int64
 	warmupEdgeBytes             int64
 	publishedCount, resultCount int
+	maxMessageBytes             int
 }
 
 func newEvaluation(s *session, clients *clientControl) *evaluation {
@@ -89,6 +97,7 @@ func (e *evaluation) observe(record checker.Record) {
 	if !e.hasDeadlinePassed || isClosingEvent(record.Event) {
 		e.meter.Observe(checker.Record{Time: min(record.Time, e.deliveryEnd), Node: record.Node, Event: record.Event})
 	}
+	e.recordMessageSizes(record.Event)
 	switch event := record.Event.(type) {
 	case *measure.MeasurementStarted:
 		e.warmupEdgeBytes = e.checker.Coverage().EdgeBytes
@@ -101,6 +110,26 @@ func (e *evaluation) observe(record checker.Record) {
 	case *checker.Delivered:
 		e.resultCount, e.lastArrival = e.resultCount+1, record.Time
 	}
+}
+
+func (e *evaluation) recordMessageSizes(event any) {
+	switch event := event.(type) {
+	case *checker.Published:
+		e.maxMessageBytes = max(e.maxMessageBytes, event.Message.Size)
+	case *checker.Stepped:
+		for _, output := range event.Outputs {
+			e.maxMessageBytes = max(e.maxMessageBytes, output.Size)
+		}
+	}
+}
+
+func (e *evaluation) computeStuckTimeout() time.Duration {
+	bandwidth := e.scenario.Network.NodeBandwidth
+	if bandwidth == nil || *bandwidth == 0 {
+		return minStuckTimeout
+	}
+	transferSeconds := 8 * float64(e.maxMessageBytes) / float64(*bandwidth)
+	return minStuckTimeout + time.Duration(stuckTransferCount*transferSeconds*float64(time.Second))
 }
 
 func (e *evaluation) isComplete() bool {

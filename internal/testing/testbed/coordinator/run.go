@@ -21,8 +21,6 @@ const (
 	maxUnrecoveredDetails = 100
 	// maxMoveTime bounds the time between the last report of a moved task's old owner and the first of its new one.
 	maxMoveTime = 5 * time.Second
-	// stuckTimeout is the time without any arrival after which overdue messages count as lost or stuck.
-	stuckTimeout = 30 * time.Second
 )
 
 var errTimeout = errors.New("timed out")
@@ -209,7 +207,7 @@ func (r *run) waitForDelivery() error {
 func (r *run) waitForOverdueMessages() error {
 	e := r.evaluation
 	return r.waitUntil(r.options.MaxOvertime+workerTimeout, func() bool {
-		isArriving := e.checkEnd == never && !e.checker.IsComplete() && e.position-e.lastArrival < stuckTimeout
+		isArriving := e.checkEnd == never && !e.checker.IsComplete() && e.position-e.lastArrival < e.computeStuckTimeout()
 		if isArriving && e.position < e.deliveryEnd+r.options.MaxOvertime {
 			return false
 		}
