@@ -164,3 +164,6 @@ the node's transport. The former found no bug in 734 seeds, and the latter found
 
 **Read without a finding:** the batches of a [timer series](timer-series.md), the fixes of SECURITY-3 and OTHER-37, delayed fsyncs, the WAL's cache and the readers that share its memory,
 snapshots in short events, and claims on a local verdict. Reading found [an ignored fsync failure](../bugs/ignored-fsync-failure.md) and [payloads with equal CRCs](../bugs/staged-payloads-with-equal-crc.md).
+
+**The testbed's wait for overdue large messages** (`22d0a20d`) was read by a model developer who did not write it. It is as strict: a missed deadline still fails the run, and a message
+that never arrives is still reported under P1. Only the time after which a late message counts as lost has grown.
