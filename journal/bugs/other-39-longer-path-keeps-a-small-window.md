@@ -3,6 +3,7 @@
 **Status:** open. `bbb3013` has the same code.
 
 **Found by** an independent model tester, in seed 79016 of `TestLargeMessagesOnTheTransportUnderRandomFaults` on `c356eb06`. The other 369 seeds that ran passed.
+Seed 520457, one of 500 on `cd6b5da0`, also misses the deadline while its tasks still make progress. It passes with the sketch below, but was not traced.
 
 **Symptom.** A fault had lowered the round trip to 4 ms for a moment. Afterwards, at 41 ms and 1% loss, an owner sent about 150 kB/s to one follower on a link of 5 MB/s.
 Its messages were not delivered within the trial's minute. A node that roams from its peer's cell to a distant one sees the same change.
