@@ -78,6 +78,12 @@ func runDefinitionBenchmark(b *testing.B, name string, definition scenario.Scena
 			b.ReportMetric(result.Failover.P50, "failover-p50-ms")
 			b.ReportMetric(result.Failover.P99, "failover-p99-ms")
 		}
+		for name, pipeline := range result.Pipelines {
+			if len(result.Pipelines) > 1 {
+				b.ReportMetric(pipeline.Latency.P50, name+"-p50-ms")
+				b.ReportMetric(pipeline.Latency.P99, name+"-p99-ms")
+			}
+		}
 		if result.Mesh != nil {
 			b.ReportMetric(100*result.Mesh.Cells.HighestUtilization, "busiest-cell-%")
 			b.ReportMetric(100*result.Mesh.Links.HighestUtilization, "busiest-link-%")

@@ -91,10 +91,11 @@ type publisher struct {
 	// pending holds the unacknowledged messages. The first sentCount of them, with sentBytes, have been sent.
 	pending              []gateway.Message
 	sentCount, sentBytes int
+	upload               *upload
 }
 
 func (p *publisher) resendMessages() {
-	p.sentCount, p.sentBytes = 0, 0
+	p.sentCount, p.sentBytes, p.upload = 0, 0, nil
 	p.sendMessages()
 }
 
@@ -102,11 +103,19 @@ func (p *publisher) sendMessages() {
 	windowBytes := minSendWindowBytes + int(p.acknowledgedBytes.Value())
 	for p.sentCount < len(p.pending) && p.sentBytes < windowBytes {
 		firstIndex, batchBytes := p.sentCount, 0
-		for ; p.sentCount < len(p.pending) && batchBytes < min(maxBatchBytes, windowBytes-p.sentBytes); p.sentCount++ {
+		for ; p.sentCount < len(p.pending) && batchBytes < min(maxBatchBytes, windowBytes-p.sentBytes) &&
+			len(p.pending[p.sentCount].Payload) <= maxUnstagedBytes; p.sentCount++ {
 			batchBytes += len(p.pending[p.sentCount].Payload)
 		}
 		p.sentBytes += batchBytes
 		batch := slices.Clip(p.pending[firstIndex:p.sentCount])
+		if len(batch) == 0 {
+			staged, isStaged := p.stageMessage(firstIndex)
+			if !isStaged {
+				return
+			}
+			batch, p.sentCount, p.sentBytes = []gateway.Message{staged}, p.sentCount+1, p.sentBytes+staged.Staged.Size
+		}
 		firstSequence, lastSequence := uint64(p.acknowledgedCount+firstIndex+1), p.acknowledgedCount+p.sentCount
 		published := gateway.Batch{Producer: p.name, FirstSequence: firstSequence, Messages: batch, ClientCell: p.cell}
 		p.sendRequest(batchBytes, func(target *node.Node) {

@@ -143,7 +143,10 @@ func (e *Experiment) submitPipelines() error {
 // startClients returns when the keyed state is filled.
 func (e *Experiment) startClients() error {
 	world := e.World
-	e.meter = meter{world: world, outages: map[checker.EndpointID]outage{}, tokens: map[checker.EndpointID]uint64{}, falseFailoverTimes: map[string]time.Duration{}}
+	e.meter = meter{
+		world: world, plan: e.Plan, pipelines: map[string]*pipelineSamples{}, outages: map[checker.EndpointID]outage{},
+		tokens: map[checker.EndpointID]uint64{}, falseFailoverTimes: map[string]time.Duration{},
+	}
 	for index, endpoint := range e.Plan.Topology.Endpoints {
 		if id := checker.EndpointID(index); endpoint.IsProducer {
 			e.producers[id] = e.startProducer(id)
@@ -156,7 +159,7 @@ func (e *Experiment) startClients() error {
 			return fmt.Errorf("fill keyed state: %d messages are undelivered", previousCount)
 		}
 	}
-	e.isFilling, e.meter.latencies = false, measure.Histogram{}
+	e.isFilling, e.meter.latencies, e.meter.pipelines = false, measure.Histogram{}, map[string]*pipelineSamples{}
 	return nil
 }
 

@@ -12,6 +12,7 @@ import (
 	"furrow.example/furrow/internal/testing/testbed/measure"
 	"furrow.example/furrow/internal/testing/testbed/report"
 	"furrow.example/furrow/internal/testing/testbed/scenario"
+	"furrow.example/furrow/internal/testing/testbed/workload"
 )
 
 const (
@@ -39,9 +40,16 @@ type Result struct {
 	Mesh *report.Mesh
 	// Goodput holds the number of results in each second.
 	Goodput []int
+	// Pipelines has the figures of each entry of the scenario's pipelines, by its name.
+	Pipelines map[string]PipelineResult
 	// Faults is in the order of their start.
 	Faults []FaultResult
 }
+
+// PipelineResult holds the figures of all copies of one pipeline.
+type PipelineResult struct{ Latency, Failover report.Distribution }
+
+type pipelineSamples struct{ latencies, failovers measure.Histogram }
 
 // FaultResult holds the figures of one fault.
 type FaultResult struct {
@@ -61,6 +69,8 @@ type outage struct {
 // meter computes a Result.
 type meter struct {
 	world                *sim.World
+	plan                 *workload.Plan
+	pipelines            map[string]*pipelineSamples
 	warmup               measure.Period
 	warmupDiskBytes      int64
 	warmupBytes          int64
@@ -81,9 +91,23 @@ type meter struct {
 // or with one that the old owner has computed after its return.
 func (m *meter) observeOutput(output header) {
 	if lost, found := m.outages[output.sender]; found && (output.epoch > lost.epoch || output.scheduledAt >= lost.start) {
-		m.failovers.Add(m.world.Now() - lost.start)
-		delete(m.outages, output.sender)
+		m.closeOutage(output.sender)
 	}
+}
+
+func (m *meter) closeOutage(id checker.EndpointID) {
+	duration := m.world.Now() - m.outages[id].start
+	m.failovers.Add(duration)
+	m.getPipelineSamples(id).failovers.Add(duration)
+	delete(m.outages, id)
+}
+
+func (m *meter) getPipelineSamples(id checker.EndpointID) *pipelineSamples {
+	name := m.plan.Pipelines[m.plan.Topology.Endpoints[id].Pipeline].Template.Name
+	if m.pipelines[name] == nil {
+		m.pipelines[name] = &pipelineSamples{}
+	}
+	return m.pipelines[name]
 }
 
 func (m *meter) observeResult(result header) {
@@ -93,6 +117,7 @@ func (m *meter) observeResult(result header) {
 	latency := m.world.Now() - result.scheduledAt
 	if result.scheduledAt >= m.warmup.End {
 		m.latencies.Add(latency)
+		m.getPipelineSamples(result.sender).latencies.Add(latency)
 	}
 	for _, injected := range m.faults {
 		if injected.period.Contains(result.scheduledAt) {
@@ -134,13 +159,16 @@ func (m *meter) countDiskBytes() (byteCount int64) {
 }
 
 func (m *meter) summarize() Result {
-	for _, unfinished := range m.outages {
-		m.failovers.Add(m.world.Now() - unfinished.start)
+	for id := range m.outages {
+		m.closeOutage(id)
 	}
 	result := Result{
 		Latency: m.latencies.Summarize(), Failover: m.failovers.Summarize(), FalseFailoverCount: m.falseFailoverCount,
 		MoveCount: m.moveCount, UndeliveredCount: m.undeliveredCount, SentBytes: m.world.Traffic().WireByteCount - m.warmupBytes,
-		DegradedNodes: m.degradedNodes, DiskBytes: m.countDiskBytes() - m.warmupDiskBytes,
+		DegradedNodes: m.degradedNodes, DiskBytes: m.countDiskBytes() - m.warmupDiskBytes, Pipelines: map[string]PipelineResult{},
+	}
+	for name, samples := range m.pipelines {
+		result.Pipelines[name] = PipelineResult{Latency: samples.latencies.Summarize(), Failover: samples.failovers.Summarize()}
 	}
 	if shared := m.world.Mesh; shared != nil {
 		used := measure.MeshUsed{CellCount: shared.CellCount, Elapsed: m.world.Now() - m.warmup.End, Usage: shared.ReadUsage().Subtract(m.warmupMeshUsage)}
