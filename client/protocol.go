@@ -11,6 +11,9 @@ import (
 
 // checkKeySupport refuses the keys of protocol version 4 below it, because a node of such a release would ignore them.
 func (c *Client) checkKeySupport(ctx context.Context, definition *furrowv1.PipelineSpec) error {
+	if definition.GetPriority() != furrowv1.Priority_PRIORITY_NORMAL {
+		return c.requireProtocol4(ctx, "priority")
+	}
 	for _, stage := range definition.GetStages() {
 		if key := spec.FindProtocol4Key(stage); key != "" {
 			return c.requireProtocol4(ctx, fmt.Sprintf("stage %q: %s", stage.GetName(), key))

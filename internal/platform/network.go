@@ -86,11 +86,15 @@ type Message interface {
 //
 // For safety, assume that it loses, duplicates and reorders messages. For speed, assume what holds while a peer is
 // reachable: lost packets are retransmitted, and ClassData or ClassBulk messages of up to 512 KiB to one peer
-// arrive in order.
+// and on one flow arrive in order.
 type Network interface {
 	// Send encodes message and queues it for the named node, which may be this node. It never blocks: it drops the
 	// message if the peer's bounded queue is full.
 	Send(to string, service Service, class Class, message Message)
+	// SendOnFlow is Send for the payloads of a task, and for whatever must not overtake them. A message of ClassData or ClassBulk
+	// then stays in order only with those of the same flow and class, and waits for no other flow of its priority for more than
+	// a turn. flow must come from controlstate.State.GetFlow.
+	SendOnFlow(to string, service Service, class Class, flow ident.Flow, message Message)
 	// SendToAddress sends to whichever node of the cluster listens on address. A joining node knows no names yet.
 	SendToAddress(address string, service Service, message Message)
 	// Handle registers the handler of service. from is authenticated, and the handler may retain payload.
@@ -133,11 +137,11 @@ type Network interface {
 	MeasureDelivery(name string) Delivery
 	// QueuedBytes returns the size of the messages to the named node that have not been transmitted yet.
 	QueuedBytes(name string) int
-	// MeasureProgress describes the ordered messages of ClassData or ClassBulk to and from the named node.
+	// MeasureProgress describes the ordered messages of ClassData or ClassBulk to and from the named node, over all flows.
 	MeasureProgress(name string, class Class) Progress
-	// IsCongested reports whether enough ClassData is queued to keep the path to the named node busy. A queued message
-	// cannot be withdrawn, so senders keep further payloads in their logs, and ask again after CongestionPollInterval.
-	IsCongested(name string) bool
+	// IsCongested reports whether flow has queued enough ClassData to use its share of the path to the named node. A queued
+	// message cannot be withdrawn, so senders keep further payloads in their logs, and ask again after CongestionPollInterval.
+	IsCongested(name string, flow ident.Flow) bool
 	// ThrottleInboundBulk asks all peers to send this node ClassBulk at a minimal rate, from now until duration has passed.
 	ThrottleInboundBulk(duration time.Duration)
 }

@@ -34,8 +34,9 @@ func Parse(source []byte) (*File, error) {
 	}
 
 	reader := &nodeReader{}
-	top := reader.readFields(root, "the pipeline", "name", "stages")
+	top := reader.readFields(root, "the pipeline", "name", "priority", "stages")
 	file := &File{Pipeline: &furrowv1.PipelineSpec{Name: top.getText("name")}, causeLines: map[string]int{}}
+	file.Pipeline.Priority = parseField(top, "priority", PriorityChoices, ParsePriority)
 	var stages []fields
 	stageNodes := top.getList("stages")
 	if found := checkStageCount(len(stageNodes)); found != nil {

@@ -65,7 +65,7 @@ func Normalize(pipeline *furrowv1.PipelineSpec) error {
 }
 
 func normalizePipeline(pipeline *furrowv1.PipelineSpec) *violation {
-	if found := cmp.Or(checkName(pipeline.GetName()), checkStageCount(len(pipeline.GetStages()))); found != nil {
+	if found := cmp.Or(checkName(pipeline.GetName()), checkPriority(pipeline.GetPriority()), checkStageCount(len(pipeline.GetStages()))); found != nil {
 		return found
 	}
 	switch stageCount, size := len(pipeline.Stages), pipeline.SizeVT(); {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/internal/network/congestion"
+	"furrow.example/furrow/internal/platform"
 )
 
 // A reply usually shares its packet with the first ack of its request. If that packet is lost, the requester misses the
@@ -33,13 +34,20 @@ func (p *peer) isIdle() bool {
 
 // hasOnlyReplies reports whether all that the peer lacks are new, small messages for the packet with its awaited ack.
 func (p *peer) hasOnlyReplies() bool {
-	data, express := &p.lanes[laneData], &p.lanes[laneExpress]
-	unsentBytes := data.countUnsentBytes()
-	if !congestion.IsCopyUseful(&p.path, p.transport.TimeScale()) { // Otherwise an express message needs its second copy.
-		unsentBytes += express.countUnsentBytes()
+	if !p.received.isAckAwaited || p.queuedBytes > p.flight.deferral.queuedBytes+maxDeferredBytes || p.path.IsStalled() {
+		return false
 	}
-	return p.received.isAckAwaited && p.queuedBytes == p.flight.deferral.queuedBytes+unsentBytes && unsentBytes <= maxDeferredBytes &&
-		len(data.repeats)+len(express.repeats) == 0 && !p.path.IsStalled() && p.sendingSession().isConfirmed()
+	unsentBytes := 0
+	for _, l := range p.lanes {
+		if len(l.repeats) > 0 {
+			return false
+		}
+		// An express message may need its second copy.
+		if l.class == platform.ClassData || l.id == laneExpress && !congestion.IsCopyUseful(&p.path, p.transport.TimeScale()) {
+			unsentBytes += l.countUnsentBytes()
+		}
+	}
+	return p.queuedBytes == p.flight.deferral.queuedBytes+unsentBytes && p.sendingSession().isConfirmed()
 }
 
 // recordReplyAck notes whether the packet that has acknowledged reply answers it.

@@ -17,8 +17,10 @@ func (t *Transport) MeasureUplink() platform.Uplink {
 		if p.path.IsStalled() || p.flight.isPaused || len(p.sessions) == 0 {
 			continue
 		}
-		for id := range laneBulk {
-			unsentBytes += p.path.AttributeToUplink(p.lanes[id].countUnsentBytes())
+		for _, l := range p.lanes {
+			if l.class != platform.ClassBulk {
+				unsentBytes += p.path.AttributeToUplink(l.countUnsentBytes())
+			}
 		}
 	}
 	uplink.Backlog = uplink.ComputeSendTime(int64(unsentBytes))
@@ -37,8 +39,8 @@ func (t *Transport) MeasureDelivery(name string) (delivery platform.Delivery) {
 	}
 	delivery.Silence = p.measureSilence(t.now())
 	if !p.isIdle() { // Replies that await their deferred acks do not count.
-		for id := range laneCount {
-			delivery.HeldBytes[laneSettings[id].class] += p.lanes[id].queuedBytes
+		for _, l := range p.lanes {
+			delivery.HeldBytes[l.class] += l.queuedBytes
 		}
 	}
 	return delivery

@@ -30,8 +30,8 @@ func (t *Transport) newPeer(name string) *peer {
 		p.setAddress(address)
 	}
 	p.nextPacketNumber = t.firstCounters.packetNumber
-	for id := range laneCount {
-		p.lanes[id].firstSequence = t.firstCounters.sequence
+	for id := range fixedLaneCount {
+		p.addLane(id)
 	}
 	return p
 }
@@ -45,8 +45,8 @@ func (p *peer) deleteIfExpired(now time.Time) (isDeleted bool) {
 	p.revoke() // releases sessions and queues, and disables any remaining reference to this record
 	counters := &p.transport.firstCounters
 	counters.packetNumber = max(counters.packetNumber, p.nextPacketNumber)
-	for id := range laneCount {
-		counters.sequence = max(counters.sequence, p.lanes[id].firstSequence)
+	for _, l := range p.lanes {
+		counters.sequence = max(counters.sequence, l.firstSequence)
 	}
 	delete(p.transport.peers, p.name)
 	return true

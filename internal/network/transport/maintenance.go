@@ -59,7 +59,7 @@ func (p *peer) maintainSession(now time.Time) {
 		p.expireMessages(now)
 	}
 	if silence := now.Sub(p.lastHeardTime); silence >= reassemblyTimeout && !p.member.IsZero() {
-		for id := range laneCount {
+		for id := range p.reassemblers {
 			p.reassemblers[id].discardMessages()
 		}
 	}

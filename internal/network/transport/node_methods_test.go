@@ -58,7 +58,7 @@ func (n *testNode) HasSession(name string) bool {
 }
 
 func (n *testNode) IsCongested(name string) bool {
-	return queryNode(n, func() bool { return n.transport.IsCongested(name) })
+	return queryNode(n, func() bool { return n.transport.IsCongested(name, ident.Flow{}) })
 }
 
 func (n *testNode) QueuedBytes(name string) int {

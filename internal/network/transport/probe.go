@@ -131,9 +131,9 @@ func (p *peer) selectProbeSpans(now time.Time) (copies []span, copiedBytes int) 
 			continue
 		}
 		message := sent.message
-		isWorthProbing := message.lane == laneExpress || len(message.payload) <= smallMessageBytes || isFirstProbe && message.lane < laneBulk
+		isWorthProbing := message.lane.id == laneExpress || len(message.payload) <= smallMessageBytes || isFirstProbe && message.lane.class != platform.ClassBulk
 		// A part of an urgent message is of no use.
-		if isWorthProbing && copiedBytes < maxExpressBytes || message.lane == laneUrgent && !isFirstProbe && p.hasShortUrgentLane() {
+		if isWorthProbing && copiedBytes < maxExpressBytes || message.lane.id == laneUrgent && !isFirstProbe && p.hasShortUrgentLane() {
 			copies = append(copies, span{message: message, interval: sent.interval, isCopy: true})
 			copiedBytes += sent.length() + maxFragmentHeaderBytes
 		}

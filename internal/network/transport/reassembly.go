@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"maps"
 	"slices"
-	"time"
 
 	"furrow.example/furrow/internal/platform"
 )
@@ -27,7 +26,6 @@ type reassembler struct {
 	nextSequence  uint64
 	messages      map[uint64]*incomingMessage
 	bufferedBytes int
-	progressTime  time.Time
 }
 
 // addFragment reports false if f contradicts an earlier fragment or exceeds the lane's window.

@@ -22,7 +22,7 @@ const (
 	// flagAckRequest asks for an ack without delay. That of a heartbeat has the usual delay, so that a reply can carry it.
 	flagAckRequest
 	flagHeartbeat
-	// flagBulkThrottled accompanies an ack while the sender needs its downlink. It limits laneBulk to one packet in flight.
+	// flagBulkThrottled accompanies an ack while the sender needs its downlink. It limits ClassBulk to one packet in flight.
 	flagBulkThrottled
 	// flagAckDeferred lets the ack of the packet's fragments wait for deferredAckDelay. The receiver may ignore it.
 	// Without fragments, it means that the sender holds no message, so that a gap before the packet needs no ack.

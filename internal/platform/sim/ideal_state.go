@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -12,11 +13,11 @@ import (
 // unlimitedBytesPerSecond is the capacity that an ideal link without Link.BytesPerSecond reports.
 const unlimitedBytesPerSecond = 20e6 / 8
 
-func (*idealLink) EnsureSession(string)              {}
-func (*idealLink) ScheduleHandshake(string)          {}
-func (*idealLink) ThrottleInboundBulk(time.Duration) {}
-func (*idealLink) HasSession(string) bool            { return true }
-func (*idealLink) IsCongested(string) bool           { return false }
+func (*idealLink) EnsureSession(string)                {}
+func (*idealLink) ScheduleHandshake(string)            {}
+func (*idealLink) ThrottleInboundBulk(time.Duration)   {}
+func (*idealLink) HasSession(string) bool              { return true }
+func (*idealLink) IsCongested(string, ident.Flow) bool { return false }
 
 func (n *idealLink) RoundTripTime(string) time.Duration {
 	return path{from: n.process.host, to: n.process.host}.getIdleRoundTripTime()

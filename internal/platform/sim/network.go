@@ -19,6 +19,7 @@ type Packet struct {
 	To      string
 	Service platform.Service
 	Class   platform.Class
+	Flow    ident.Flow
 	Payload []byte
 }
 
@@ -49,7 +50,7 @@ type carrier interface {
 	MeasureDelivery(name string) platform.Delivery
 	MeasureProgress(name string, class platform.Class) platform.Progress
 	QueuedBytes(name string) int
-	IsCongested(name string) bool
+	IsCongested(name string, flow ident.Flow) bool
 	ThrottleInboundBulk(duration time.Duration)
 }
 
@@ -114,8 +115,12 @@ func (n *network) prepareCarrier(name string) carrier {
 }
 
 func (n *network) Send(to string, service platform.Service, class platform.Class, message platform.Message) {
+	n.SendOnFlow(to, service, class, ident.Flow{}, message)
+}
+
+func (n *network) SendOnFlow(to string, service platform.Service, class platform.Class, flow ident.Flow, message platform.Message) {
 	world := n.world
-	packet := Packet{From: n.process.env.Self, To: to, Service: service, Class: class, Payload: platform.Encode(message)}
+	packet := Packet{From: n.process.env.Self, To: to, Service: service, Class: class, Flow: flow, Payload: platform.Encode(message)}
 	size := len(packet.Payload)
 	if size > platform.MaxMessageBytes || class == platform.ClassHeartbeat && size > platform.MaxHeartbeatBytes {
 		panic(fmt.Sprintf("send: message of %d bytes exceeds the limit of class %d", size, class))
@@ -142,7 +147,7 @@ func (n *network) Send(to string, service platform.Service, class platform.Class
 		n.ideal.startTransmission(packet, isLate)
 	} else {
 		n.prepareCarrier(to)
-		n.transport.SendEncoded(to, service, class, packet.Payload)
+		n.transport.SendEncoded(to, service, class, flow, packet.Payload)
 	}
 	if world.DrawChance(world.Link.Duplication) {
 		n.ideal.startTransmission(packet, true)
@@ -196,8 +201,8 @@ func (n *network) SetTimeScale(scale timescale.Scale) {
 	}
 }
 
-func (n *network) IsCongested(name string) bool {
-	return n.world.DrawChance(n.world.CongestionChance) || n.getCarrier().IsCongested(name)
+func (n *network) IsCongested(name string, flow ident.Flow) bool {
+	return n.world.DrawChance(n.world.CongestionChance) || n.getCarrier().IsCongested(name, flow)
 }
 
 func (n *network) EnsureSession(name string)               { n.prepareCarrier(name).EnsureSession(name) }

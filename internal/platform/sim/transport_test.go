@@ -121,13 +121,13 @@ func TestSignalsFollowTheBacklog(t *testing.T) {
 	sender := w.getNetwork("a")
 	w.sendBytes("a", "b", platform.ClassData, 3<<20)
 	w.RunFor(time.Second)
-	require.True(t, sender.IsCongested("b"))
-	require.False(t, sender.IsCongested("c"))
+	require.True(t, sender.IsCongested("b", ident.Flow{}))
+	require.False(t, sender.IsCongested("c", ident.Flow{}))
 	require.InEpsilon(t, 2<<20, sender.QueuedBytes("b"), 0.15)
 	require.Greater(t, sender.RoundTripTime("b"), testRoundTripTime*5/4)
 
 	w.RunFor(3 * time.Second)
-	require.False(t, sender.IsCongested("b"))
+	require.False(t, sender.IsCongested("b", ident.Flow{}))
 	require.Zero(t, sender.QueuedBytes("b"))
 }
 

@@ -33,6 +33,9 @@ func (s *server) SubmitPipeline(
 	if err := spec.CheckReplayedRevisions(definition, 0); err != nil {
 		return nil, err
 	}
+	if err := s.checkPriority(ctx, definition); err != nil {
+		return nil, err
+	}
 	if err := s.checkPlacementKeys(ctx, definition); err != nil {
 		return nil, err
 	}
@@ -132,7 +135,7 @@ func (s *server) GetPipeline(
 	response.IsUnconfirmed = isUnconfirmed
 	if !hasRole(ctx, pki.RoleRead) {
 		// A publisher needs only the topology. Commands and settings may hold secrets.
-		response.Spec = &furrowv1.PipelineSpec{Name: pipeline.Spec.GetName()}
+		response.Spec = &furrowv1.PipelineSpec{Name: pipeline.Spec.GetName(), Priority: pipeline.Spec.GetPriority()}
 		for _, stage := range spec.GetDefinition(pipeline.Spec).GetStages() {
 			response.Spec.Stages = append(response.Spec.Stages,
 				&furrowv1.StageSpec{Name: stage.GetName(), Inputs: stage.GetInputs(), Parallelism: stage.GetParallelism()})

@@ -81,6 +81,9 @@ func (s *server) prepareUpdate(
 	if err := s.requireUpgradedState(ctx); err != nil {
 		return err
 	}
+	if err := s.checkPriority(ctx, definition); err != nil {
+		return err
+	}
 	if err := s.checkPlacementKeys(ctx, definition); err != nil {
 		return err
 	}

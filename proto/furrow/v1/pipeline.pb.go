@@ -21,6 +21,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Priority decides which pipeline gets a link first when it is full.
+type Priority int32
+
+const (
+	// buf:lint:ignore ENUM_ZERO_VALUE_SUFFIX
+	Priority_PRIORITY_NORMAL   Priority = 0
+	Priority_PRIORITY_REALTIME Priority = 1
+	Priority_PRIORITY_BULK     Priority = 2
+)
+
+// Enum value maps for Priority.
+var (
+	Priority_name = map[int32]string{
+		0: "PRIORITY_NORMAL",
+		1: "PRIORITY_REALTIME",
+		2: "PRIORITY_BULK",
+	}
+	Priority_value = map[string]int32{
+		"PRIORITY_NORMAL":   0,
+		"PRIORITY_REALTIME": 1,
+		"PRIORITY_BULK":     2,
+	}
+)
+
+func (x Priority) Enum() *Priority {
+	p := new(Priority)
+	*p = x
+	return p
+}
+
+func (x Priority) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Priority) Descriptor() protoreflect.EnumDescriptor {
+	return file_furrow_v1_pipeline_proto_enumTypes[0].Descriptor()
+}
+
+func (Priority) Type() protoreflect.EnumType {
+	return &file_furrow_v1_pipeline_proto_enumTypes[0]
+}
+
+func (x Priority) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Priority.Descriptor instead.
+func (Priority) EnumDescriptor() ([]byte, []int) {
+	return file_furrow_v1_pipeline_proto_rawDescGZIP(), []int{0}
+}
+
 // Placement says where the tasks of a stage run.
 type Placement int32
 
@@ -54,11 +105,11 @@ func (x Placement) String() string {
 }
 
 func (Placement) Descriptor() protoreflect.EnumDescriptor {
-	return file_furrow_v1_pipeline_proto_enumTypes[0].Descriptor()
+	return file_furrow_v1_pipeline_proto_enumTypes[1].Descriptor()
 }
 
 func (Placement) Type() protoreflect.EnumType {
-	return &file_furrow_v1_pipeline_proto_enumTypes[0]
+	return &file_furrow_v1_pipeline_proto_enumTypes[1]
 }
 
 func (x Placement) Number() protoreflect.EnumNumber {
@@ -67,14 +118,16 @@ func (x Placement) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Placement.Descriptor instead.
 func (Placement) EnumDescriptor() ([]byte, []int) {
-	return file_furrow_v1_pipeline_proto_rawDescGZIP(), []int{0}
+	return file_furrow_v1_pipeline_proto_rawDescGZIP(), []int{1}
 }
 
 // PipelineSpec is a pipeline definition: a directed acyclic graph of stages.
 type PipelineSpec struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Stages        []*StageSpec           `protobuf:"bytes,2,rep,name=stages,proto3" json:"stages,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Stages []*StageSpec           `protobuf:"bytes,2,rep,name=stages,proto3" json:"stages,omitempty"`
+	// Another value than PRIORITY_NORMAL requires protocol version 4.
+	Priority      Priority `protobuf:"varint,3,opt,name=priority,proto3,enum=furrow.v1.Priority" json:"priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -121,6 +174,13 @@ func (x *PipelineSpec) GetStages() []*StageSpec {
 		return x.Stages
 	}
 	return nil
+}
+
+func (x *PipelineSpec) GetPriority() Priority {
+	if x != nil {
+		return x.Priority
+	}
+	return Priority_PRIORITY_NORMAL
 }
 
 // PipelineLayout lists the tasks of a pipeline whose stages, inputs or parallelism an update has changed.
@@ -649,10 +709,11 @@ var File_furrow_v1_pipeline_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_pipeline_proto_rawDesc = "" +
 	"\n" +
-	"\x18furrow/v1/pipeline.proto\x12\tfurrow.v1\x1a\x19furrow/v1/connector.proto\"P\n" +
+	"\x18furrow/v1/pipeline.proto\x12\tfurrow.v1\x1a\x19furrow/v1/connector.proto\"\x81\x01\n" +
 	"\fPipelineSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
-	"\x06stages\x18\x02 \x03(\v2\x14.furrow.v1.StageSpecR\x06stages\"Z\n" +
+	"\x06stages\x18\x02 \x03(\v2\x14.furrow.v1.StageSpecR\x06stages\x12/\n" +
+	"\bpriority\x18\x03 \x01(\x0e2\x13.furrow.v1.PriorityR\bpriority\"Z\n" +
 	"\x0ePipelineLayout\x12,\n" +
 	"\x06groups\x18\x01 \x03(\v2\x14.furrow.v1.TaskGroupR\x06groups\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\"\xca\x01\n" +
@@ -714,7 +775,11 @@ const file_furrow_v1_pipeline_proto_rawDesc = "" +
 	"\x05mount\x18\x02 \x01(\tR\x05mount\x12\x12\n" +
 	"\x04arch\x18\x03 \x01(\tR\x04arch\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\x04 \x01(\x03R\tdiskBytes*>\n" +
+	"disk_bytes\x18\x04 \x01(\x03R\tdiskBytes*I\n" +
+	"\bPriority\x12\x13\n" +
+	"\x0fPRIORITY_NORMAL\x10\x00\x12\x15\n" +
+	"\x11PRIORITY_REALTIME\x10\x01\x12\x11\n" +
+	"\rPRIORITY_BULK\x10\x02*>\n" +
 	"\tPlacement\x12\x19\n" +
 	"\x15PLACEMENT_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12PLACEMENT_PER_NODE\x10\x01B0Z.furrow.example/furrow/proto/furrow/v1;furrowv1b\x06proto3"
@@ -731,40 +796,42 @@ func file_furrow_v1_pipeline_proto_rawDescGZIP() []byte {
 	return file_furrow_v1_pipeline_proto_rawDescData
 }
 
-var file_furrow_v1_pipeline_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_furrow_v1_pipeline_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_furrow_v1_pipeline_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_furrow_v1_pipeline_proto_goTypes = []any{
-	(Placement)(0),         // 0: furrow.v1.Placement
-	(*PipelineSpec)(nil),   // 1: furrow.v1.PipelineSpec
-	(*PipelineLayout)(nil), // 2: furrow.v1.PipelineLayout
-	(*TaskGroup)(nil),      // 3: furrow.v1.TaskGroup
-	(*StageSpec)(nil),      // 4: furrow.v1.StageSpec
-	(*LabelValues)(nil),    // 5: furrow.v1.LabelValues
-	(*ArtifactSpec)(nil),   // 6: furrow.v1.ArtifactSpec
-	nil,                    // 7: furrow.v1.StageSpec.ConstraintsEntry
-	nil,                    // 8: furrow.v1.StageSpec.ConstraintListsEntry
-	nil,                    // 9: furrow.v1.StageSpec.ConfigEntry
-	nil,                    // 10: furrow.v1.StageSpec.SecretsEntry
-	(*SourceSpec)(nil),     // 11: furrow.v1.SourceSpec
-	(*SinkSpec)(nil),       // 12: furrow.v1.SinkSpec
+	(Priority)(0),          // 0: furrow.v1.Priority
+	(Placement)(0),         // 1: furrow.v1.Placement
+	(*PipelineSpec)(nil),   // 2: furrow.v1.PipelineSpec
+	(*PipelineLayout)(nil), // 3: furrow.v1.PipelineLayout
+	(*TaskGroup)(nil),      // 4: furrow.v1.TaskGroup
+	(*StageSpec)(nil),      // 5: furrow.v1.StageSpec
+	(*LabelValues)(nil),    // 6: furrow.v1.LabelValues
+	(*ArtifactSpec)(nil),   // 7: furrow.v1.ArtifactSpec
+	nil,                    // 8: furrow.v1.StageSpec.ConstraintsEntry
+	nil,                    // 9: furrow.v1.StageSpec.ConstraintListsEntry
+	nil,                    // 10: furrow.v1.StageSpec.ConfigEntry
+	nil,                    // 11: furrow.v1.StageSpec.SecretsEntry
+	(*SourceSpec)(nil),     // 12: furrow.v1.SourceSpec
+	(*SinkSpec)(nil),       // 13: furrow.v1.SinkSpec
 }
 var file_furrow_v1_pipeline_proto_depIdxs = []int32{
-	4,  // 0: furrow.v1.PipelineSpec.stages:type_name -> furrow.v1.StageSpec
-	3,  // 1: furrow.v1.PipelineLayout.groups:type_name -> furrow.v1.TaskGroup
-	11, // 2: furrow.v1.StageSpec.source:type_name -> furrow.v1.SourceSpec
-	12, // 3: furrow.v1.StageSpec.sink:type_name -> furrow.v1.SinkSpec
-	6,  // 4: furrow.v1.StageSpec.artifacts:type_name -> furrow.v1.ArtifactSpec
-	7,  // 5: furrow.v1.StageSpec.constraints:type_name -> furrow.v1.StageSpec.ConstraintsEntry
-	8,  // 6: furrow.v1.StageSpec.constraint_lists:type_name -> furrow.v1.StageSpec.ConstraintListsEntry
-	0,  // 7: furrow.v1.StageSpec.placement:type_name -> furrow.v1.Placement
-	9,  // 8: furrow.v1.StageSpec.config:type_name -> furrow.v1.StageSpec.ConfigEntry
-	10, // 9: furrow.v1.StageSpec.secrets:type_name -> furrow.v1.StageSpec.SecretsEntry
-	5,  // 10: furrow.v1.StageSpec.ConstraintListsEntry.value:type_name -> furrow.v1.LabelValues
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	5,  // 0: furrow.v1.PipelineSpec.stages:type_name -> furrow.v1.StageSpec
+	0,  // 1: furrow.v1.PipelineSpec.priority:type_name -> furrow.v1.Priority
+	4,  // 2: furrow.v1.PipelineLayout.groups:type_name -> furrow.v1.TaskGroup
+	12, // 3: furrow.v1.StageSpec.source:type_name -> furrow.v1.SourceSpec
+	13, // 4: furrow.v1.StageSpec.sink:type_name -> furrow.v1.SinkSpec
+	7,  // 5: furrow.v1.StageSpec.artifacts:type_name -> furrow.v1.ArtifactSpec
+	8,  // 6: furrow.v1.StageSpec.constraints:type_name -> furrow.v1.StageSpec.ConstraintsEntry
+	9,  // 7: furrow.v1.StageSpec.constraint_lists:type_name -> furrow.v1.StageSpec.ConstraintListsEntry
+	1,  // 8: furrow.v1.StageSpec.placement:type_name -> furrow.v1.Placement
+	10, // 9: furrow.v1.StageSpec.config:type_name -> furrow.v1.StageSpec.ConfigEntry
+	11, // 10: furrow.v1.StageSpec.secrets:type_name -> furrow.v1.StageSpec.SecretsEntry
+	6,  // 11: furrow.v1.StageSpec.ConstraintListsEntry.value:type_name -> furrow.v1.LabelValues
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_pipeline_proto_init() }
@@ -778,7 +845,7 @@ func file_furrow_v1_pipeline_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_v1_pipeline_proto_rawDesc), len(file_furrow_v1_pipeline_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,

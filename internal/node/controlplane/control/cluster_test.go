@@ -111,9 +111,9 @@ func (n *addressedNetwork) InboxDelay() time.Duration {
 
 func (n *addressedNetwork) SetAddress(name, address string) { n.addresses[name] = address }
 
-func (n *addressedNetwork) Send(to string, service platform.Service, class platform.Class, message platform.Message) {
+func (n *addressedNetwork) SendOnFlow(to string, service platform.Service, class platform.Class, flow ident.Flow, message platform.Message) {
 	if to == n.self || n.cluster.hostByAddress[n.addresses[to]] == to {
-		n.Network.Send(to, service, class, message)
+		n.Network.SendOnFlow(to, service, class, flow, message)
 	}
 }
 

@@ -43,6 +43,10 @@ func FilterPeers(env platform.Env, state *controlstate.State) platform.Network {
 }
 
 func (f *peerFilter) Send(to string, service platform.Service, class platform.Class, message platform.Message) {
+	f.SendOnFlow(to, service, class, ident.Flow{}, message)
+}
+
+func (f *peerFilter) SendOnFlow(to string, service platform.Service, class platform.Class, flow ident.Flow, message platform.Message) {
 	if !f.maySend(to, message) {
 		service, class, message = platform.ServiceControl, platform.ClassUrgent, f.newVersionProbe()
 	}
@@ -50,7 +54,7 @@ func (f *peerFilter) Send(to string, service platform.Service, class platform.Cl
 	if class == platform.ClassHeartbeat && message.SizeVT() > platform.MaxHeartbeatBytes {
 		class = platform.ClassUrgent
 	}
-	f.Network.Send(to, service, class, message)
+	f.Network.SendOnFlow(to, service, class, flow, message)
 }
 
 func (f *peerFilter) SendToAddress(address string, service platform.Service, message platform.Message) {

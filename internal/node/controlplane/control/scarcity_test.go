@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/control/controlpb"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/platform"
@@ -19,11 +20,11 @@ type countingNetwork struct {
 	addressCount int
 }
 
-func (n *countingNetwork) Send(to string, service platform.Service, class platform.Class, message platform.Message) {
+func (n *countingNetwork) SendOnFlow(to string, service platform.Service, class platform.Class, flow ident.Flow, message platform.Message) {
 	if class == platform.ClassUrgent {
 		n.urgentCounts[service]++
 	}
-	n.Network.Send(to, service, class, message)
+	n.Network.SendOnFlow(to, service, class, flow, message)
 }
 
 func (n *countingNetwork) SendToAddress(address string, service platform.Service, message platform.Message) {

@@ -141,7 +141,7 @@ func (o ReleaseTask) apply(state *State) verdict {
 		return invalidArgument
 	}
 	updated := *pipeline
-	updated.Spec = &furrowv1.PipelineSpec{Name: pipeline.Spec.GetName()}
+	updated.Spec = &furrowv1.PipelineSpec{Name: pipeline.Spec.GetName(), Priority: pipeline.Spec.GetPriority()}
 	updated.Spec.Stages, updated.Layout = graph.ReleaseTask(o.Task, o.ResultCount, o.DeadLetterCount, state.ProtocolVersion())
 	if updated.IsStageDeleted(o.Task.StageIndex()) {
 		for _, id := range graph.ListTasks(o.Task.StageIndex()) {

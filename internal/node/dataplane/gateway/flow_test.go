@@ -22,10 +22,10 @@ type slowNetwork struct {
 	largeCount, queuedBytes int
 }
 
-func (n *slowNetwork) Send(to string, service platform.Service, class platform.Class, message platform.Message) {
+func (n *slowNetwork) SendOnFlow(to string, service platform.Service, class platform.Class, flow ident.Flow, message platform.Message) {
 	size := message.SizeVT()
 	if size <= 512<<10 {
-		n.Network.Send(to, service, class, message)
+		n.Network.SendOnFlow(to, service, class, flow, message)
 		return
 	}
 	copied := &proxypb.Envelope{}
@@ -35,7 +35,7 @@ func (n *slowNetwork) Send(to string, service platform.Service, class platform.C
 	n.largeCount, n.queuedBytes = n.largeCount+1, n.queuedBytes+size
 	n.clock.AfterFunc(20*time.Second, func() {
 		n.queuedBytes -= size
-		n.Network.Send(to, service, class, copied)
+		n.Network.SendOnFlow(to, service, class, flow, copied)
 	})
 }
 

@@ -70,10 +70,15 @@ func New(env platform.Env, config Config) *Proxy {
 
 // SendToOwner addresses envelope to task at location, and sends it unless the task is unplaced.
 func (p *Proxy) SendToOwner(task ident.TaskID, location Location, class platform.Class, envelope *proxypb.Envelope) {
-	if location.Node != "" {
-		envelope.Task, envelope.Epoch = uint64(task), location.Epoch
-		p.env.Network.Send(location.Node, platform.ServiceDelivery, class, envelope)
+	if location.Node == "" {
+		return
 	}
+	var flow ident.Flow
+	if envelope.GetRequest() != nil { // Only requests have payloads.
+		flow = p.config.Control.State().GetFlow(task)
+	}
+	envelope.Task, envelope.Epoch = uint64(task), location.Epoch
+	p.env.Network.SendOnFlow(location.Node, platform.ServiceDelivery, class, flow, envelope)
 }
 
 func (p *Proxy) handleMessage(from ident.Member, envelope *proxypb.Envelope) {

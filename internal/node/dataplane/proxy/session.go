@@ -80,6 +80,10 @@ func (s *session) close() {
 	s.probeAlarm.Stop()
 }
 
+func (s *session) getFlow() ident.Flow {
+	return s.outbox.proxy.config.Control.State().GetFlow(s.outbox.task)
+}
+
 func (s *session) getCredit() uint64 {
 	if s.isSuspended {
 		return 0
@@ -181,7 +185,7 @@ func (s *session) hasSendableMessage() bool {
 	message := s.feed.queue[0]
 	s.applyResumeOffset(message)
 	return s.canSendReference(message) || len(s.loadedRange) == 0 && s.canSendRangeReference(message) ||
-		(s.acknowledgedCount >= s.requiredCount || !s.outbox.proxy.env.Network.IsCongested(s.subscriber.Name)) && s.loadRange(message)
+		(s.acknowledgedCount >= s.requiredCount || !s.outbox.proxy.env.Network.IsCongested(s.subscriber.Name, s.getFlow())) && s.loadRange(message)
 }
 
 // canSendReference reports whether the subscriber should decode the whole record of message from its own replica.
@@ -248,7 +252,7 @@ func (s *session) sendDelivery(delivery *proxypb.Delivery) {
 	if delivery.NeedsProgress {
 		s.requestedCount = s.deliveryCount
 	}
-	s.outbox.proxy.env.Network.Send(s.subscriber.Name, SelectService(s.edge.id), platform.ClassData, &proxypb.Envelope{
+	s.outbox.proxy.env.Network.SendOnFlow(s.subscriber.Name, SelectService(s.edge.id), platform.ClassData, s.getFlow(), &proxypb.Envelope{
 		Task:  uint64(s.outbox.task),
 		Epoch: s.outbox.epoch,
 		Body:  &proxypb.Envelope_Delivery{Delivery: delivery},

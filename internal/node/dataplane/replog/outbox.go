@@ -1,6 +1,8 @@
 package replog
 
 import (
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
 	"furrow.example/furrow/internal/platform"
 )
@@ -15,10 +17,11 @@ const (
 	messageFramingBytes = 4
 )
 
-// outbox combines the messages of one loop iteration into one batch per receiver and class. It is empty between
+// outbox combines the messages of one loop iteration into one batch per receiver, class and flow. It is empty between
 // iterations.
 type outbox struct {
 	env        platform.Env
+	state      *controlstate.State
 	flushAlarm *platform.Alarm
 	isFlushing bool
 	newBatch   func([]*replogpb.Message) *replogpb.Batch
@@ -30,6 +33,7 @@ type outbox struct {
 type route struct {
 	to    string
 	class platform.Class
+	flow  ident.Flow
 }
 
 type pendingBatch struct {
@@ -38,8 +42,8 @@ type pendingBatch struct {
 	byteCount int
 }
 
-func newOutbox(env platform.Env, flushAlarm *platform.Alarm, newBatch func([]*replogpb.Message) *replogpb.Batch) *outbox {
-	return &outbox{env: env, flushAlarm: flushAlarm, newBatch: newBatch, positions: map[route]int{}}
+func newOutbox(env platform.Env, state *controlstate.State, flushAlarm *platform.Alarm, newBatch func([]*replogpb.Message) *replogpb.Batch) *outbox {
+	return &outbox{env: env, state: state, flushAlarm: flushAlarm, newBatch: newBatch, positions: map[route]int{}}
 }
 
 // queueMessage queues message, which is encoded at the latest by finishFlush.
@@ -48,7 +52,7 @@ func (o *outbox) queueMessage(to string, class platform.Class, message *replogpb
 	if class == platform.ClassUrgent {
 		limit = maxUrgentBatchBytes
 	}
-	batch, byteCount := o.getBatch(route{to, class}), message.SizeVT()+messageFramingBytes
+	batch, byteCount := o.getBatch(route{to, class, o.selectFlow(class, message)}), message.SizeVT()+messageFramingBytes
 	if last := len(batch.messages) - 1; last >= 0 && supersedesReply(message, batch.messages[last]) {
 		batch.byteCount -= batch.messages[last].SizeVT() + messageFramingBytes
 		batch.messages = batch.messages[:last]
@@ -61,6 +65,15 @@ func (o *outbox) queueMessage(to string, class platform.Class, message *replogpb
 	batch.byteCount += byteCount
 }
 
+// selectFlow gives entries the flow of their log, and empty writes too, which must not overtake them. The replies of all logs
+// share a batch.
+func (o *outbox) selectFlow(class platform.Class, message *replogpb.Message) ident.Flow {
+	if class == platform.ClassUrgent || message.GetWrite() == nil && message.GetReadReply() == nil {
+		return ident.Flow{}
+	}
+	return o.state.GetFlow(ident.TaskID(message.Task))
+}
+
 // supersedesReply reports whether later tells an owner all that earlier does. One fsync often completes several writes.
 func supersedesReply(later, earlier *replogpb.Message) bool {
 	a, b := later.GetWriteReply(), earlier.GetWriteReply()
@@ -69,7 +82,7 @@ func supersedesReply(later, earlier *replogpb.Message) bool {
 }
 
 // sendUsage makes sure that the named node gets a batch, and with it this node's disk usage.
-func (o *outbox) sendUsage(to string) { o.getBatch(route{to, platform.ClassData}) }
+func (o *outbox) sendUsage(to string) { o.getBatch(route{to: to, class: platform.ClassData}) }
 
 func (o *outbox) getBatch(key route) *pendingBatch {
 	position, found := o.positions[key]
@@ -96,6 +109,6 @@ func (o *outbox) finishFlush() {
 }
 
 func (o *outbox) transmitBatch(batch *pendingBatch) {
-	o.env.Network.Send(batch.route.to, platform.ServiceLog, batch.route.class, o.newBatch(batch.messages))
+	o.env.Network.SendOnFlow(batch.route.to, platform.ServiceLog, batch.route.class, batch.route.flow, o.newBatch(batch.messages))
 	batch.messages, batch.byteCount = nil, 0
 }

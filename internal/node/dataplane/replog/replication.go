@@ -138,7 +138,7 @@ func (l *Log) sendEntries(f, target *follower, class platform.Class, firstIndex,
 		}
 		// One write is always allowed, so that other senders on the path cannot starve this log.
 		mayWait := class == platform.ClassData && f.urgentBytes == 0 && len(queue.writes) > 0
-		if isQueueFull(l.env, name, class) || mayWait && l.env.Network.IsCongested(name) {
+		if isQueueFull(l.env, name, class) || mayWait && l.env.Network.IsCongested(name, l.outbox.state.GetFlow(l.task)) {
 			l.alarm.FireWithin(platform.CongestionPollInterval)
 			break
 		}

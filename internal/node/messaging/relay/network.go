@@ -42,13 +42,18 @@ func NewNetwork(env platform.Env, state *controlstate.State) *Network {
 
 // Send sends message along the current route to the named node.
 func (n *Network) Send(to string, service platform.Service, class platform.Class, message platform.Message) {
+	n.SendOnFlow(to, service, class, ident.Flow{}, message)
+}
+
+// SendOnFlow is Send with a flow, which applies to both hops.
+func (n *Network) SendOnFlow(to string, service platform.Service, class platform.Class, flow ident.Flow, message platform.Message) {
 	path := n.getRoute(to)
 	path.noteSent(class)
 	if path.relay == "" {
-		n.Network.Send(to, service, class, message)
+		n.Network.SendOnFlow(to, service, class, flow, message)
 		return
 	}
-	relayed := &relaypb.Message{Service: uint32(service), Payload: platform.Encode(message)}
+	relayed := &relaypb.Message{Service: uint32(service), Payload: platform.Encode(message), FlowTask: uint64(flow.Task), FlowPriority: uint32(flow.Priority)}
 	n.sendEnvelope(to, path.relay, class, &relaypb.Envelope{Body: &relaypb.Envelope_Message{Message: relayed}})
 }
 
@@ -89,7 +94,9 @@ func (n *Network) MeasureDelivery(name string) platform.Delivery {
 }
 
 // IsCongested reports on the route's first hop.
-func (n *Network) IsCongested(name string) bool { return n.Network.IsCongested(n.findFirstHop(name)) }
+func (n *Network) IsCongested(name string, flow ident.Flow) bool {
+	return n.Network.IsCongested(n.findFirstHop(name), flow)
+}
 
 func (n *Network) findFirstHop(name string) string {
 	if path := n.routes[name]; path != nil && path.relay != "" {
@@ -134,7 +141,9 @@ func (n *Network) sendEnvelope(to, relay string, class platform.Class, envelope 
 	if envelope.SizeVT() > platform.MaxHeartbeatBytes {
 		class = max(class, platform.ClassUrgent)
 	}
-	n.Network.Send(to, platform.ServiceRelay, class, envelope)
+	relayed := envelope.GetMessage()
+	flow := ident.Flow{Task: ident.TaskID(relayed.GetFlowTask()), Priority: ident.DecodePriority(relayed.GetFlowPriority())}
+	n.Network.SendOnFlow(to, platform.ServiceRelay, class, flow, envelope)
 }
 
 func (n *Network) handleEnvelope(from ident.Member, envelope *relaypb.Envelope) {

@@ -25,18 +25,18 @@ func (s *stream) locateClient() {
 func (s *stream) measureNode(target *node.Node, samples []controlstate.Distance, minRoundTrip time.Duration, remainingCount int) {
 	calls, startTime := &s.experiment.calls, s.env.Clock.Now()
 	target.Env.Network.Handle(clientService, calls.handleCall)
-	calls.sendCall(s.env, target.Env, 0, func() {
+	calls.sendCall(s.env, target.Env, s.flow, 0, func() {
 		state := target.Control.State()
 		own, found := state.Node(target.Env.Self.Name)
 		if remainingCount > 0 || !found {
-			calls.sendCall(target.Env, s.env, 0, func() {
+			calls.sendCall(target.Env, s.env, s.flow, 0, func() {
 				s.measureNode(target, samples, min(minRoundTrip, s.env.Clock.Now()-startTime), remainingCount-1)
 			})
 			return
 		}
 		samples = append(samples, controlstate.Distance{Cell: own.GetCell(), RoundTrip: minRoundTrip})
 		next, cell := locality.LocateClient(state, samples, rendezvous.NewKey("location", s.env.Self.Name))
-		calls.sendCall(target.Env, s.env, 0, func() {
+		calls.sendCall(target.Env, s.env, s.flow, 0, func() {
 			if s.cell = cell; cell != "" && s.hasBackup {
 				s.sendRequest(0, func(gateway *node.Node) { gateway.Locality.RecordPublish(s.task, cell, 1) })
 			}

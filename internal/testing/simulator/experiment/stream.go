@@ -47,10 +47,10 @@ func (m callMessage) MarshalToSizedBufferVT(buffer []byte) (int, error) {
 	return m.size, nil
 }
 
-func (t *callTable) sendCall(from, to platform.Env, payloadBytes int, callback func()) {
+func (t *callTable) sendCall(from, to platform.Env, flow ident.Flow, payloadBytes int, callback func()) {
 	t.lastID++
 	t.callbacks[t.lastID] = callback
-	from.Network.Send(to.Self.Name, clientService, platform.ClassData, callMessage{t.lastID, smallMessageBytes + payloadBytes})
+	from.Network.SendOnFlow(to.Self.Name, clientService, platform.ClassData, flow, callMessage{t.lastID, smallMessageBytes + payloadBytes})
 }
 
 func (t *callTable) handleCall(_ ident.Member, payload []byte) {
@@ -63,9 +63,11 @@ func (t *callTable) handleCall(_ ident.Member, payload []byte) {
 
 // stream is a client's access to one task. It follows the routes of its active connection.
 type stream struct {
-	experiment  *Experiment
-	env         platform.Env
-	task        ident.TaskID
+	experiment *Experiment
+	env        platform.Env
+	task       ident.TaskID
+	// flow stands for the connection, which has the priority of the pipeline.
+	flow        ident.Flow
 	selectNodes func(*gateway.Gateway, ident.TaskID) (preferred, fallback string)
 	// onActivate repeats the client's requests on a new active connection.
 	onActivate func()
@@ -124,7 +126,7 @@ func (s *stream) isUsable(name string) bool {
 
 func (s *stream) start(hostName string, cell int) {
 	host := s.experiment.World.AddClientHost(hostName, func(env platform.Env) { s.env = env })
-	host.Cell = cell
+	host.Cell, s.flow = cell, s.experiment.ListActiveNodes()[0].Control.State().GetFlow(s.task)
 	host.Start()
 	s.env.Network.Handle(clientService, s.experiment.calls.handleCall)
 	s.silenceTimes, s.exclusions = map[*node.Node]time.Duration{}, map[string]exclusion{}
@@ -147,7 +149,7 @@ func (s *stream) sendResponse(payloadBytes int, err error, callback func()) {
 
 func (s *stream) sendInGeneration(from, to platform.Env, payloadBytes int, callback func()) {
 	generation := s.generation
-	s.experiment.calls.sendCall(from, to, payloadBytes, func() {
+	s.experiment.calls.sendCall(from, to, s.flow, payloadBytes, func() {
 		if generation != s.generation {
 			return
 		}
@@ -240,10 +242,10 @@ func (s *stream) connect(name string) *connection {
 		current := route{isDetached: target.IsDetached(), hasCells: target.Control.State().HasGeography(), timeScale: target.Env.Network.TimeScale()}
 		if current.preferred, current.fallback = s.selectNodes(target.Gateway, s.task); current != sent || target.Env.Clock.Now() >= keepaliveTime {
 			sent, keepaliveTime = current, target.Env.Clock.Now()+current.timeScale.KeepaliveInterval()
-			s.experiment.calls.sendCall(target.Env, s.env, 0, func() { s.handleRoute(opened, current) })
+			s.experiment.calls.sendCall(target.Env, s.env, s.flow, 0, func() { s.handleRoute(opened, current) })
 		}
 	}
-	s.experiment.calls.sendCall(s.env, target.Env, 0, pollRoute)
+	s.experiment.calls.sendCall(s.env, target.Env, s.flow, 0, pollRoute)
 	return opened
 }
 

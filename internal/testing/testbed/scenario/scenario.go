@@ -11,6 +11,8 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"furrow.example/furrow/internal/base/yamlfile"
+	"furrow.example/furrow/internal/model/spec"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
 // Scenario is a fleet, its load and its faults.
@@ -85,6 +87,8 @@ type Pipeline struct {
 	InputRate float64 `yaml:"input_rate"`
 	RateSkew  float64 `yaml:"rate_skew"`
 	Producers int     `yaml:"producers"`
+	// Priority is that of a pipeline file, or empty.
+	Priority string `yaml:"priority"`
 	// ProducerClass, unless empty, is the class of the nodes through whose spools the producers publish.
 	ProducerClass string `yaml:"producer_class"`
 	// ConsumerZones holds the cells in which the consumers of the copies are, in turns.
@@ -92,6 +96,12 @@ type Pipeline struct {
 	Keys          Keys       `yaml:"keys"`
 	MessageSize   RandomSize `yaml:"message_size"`
 	Stages        []Stage    `yaml:"stages"`
+}
+
+// GetPriority returns the priority of a validated pipeline.
+func (p *Pipeline) GetPriority() furrowv1.Priority {
+	priority, _ := spec.ParsePriority(p.Priority)
+	return priority
 }
 
 // HasPerNodeStage reports whether a stage has PerNode.

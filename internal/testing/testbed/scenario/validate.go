@@ -10,6 +10,8 @@ import (
 	"furrow.example/furrow/internal/platform/wal"
 
 	"furrow.example/furrow/task"
+
+	"furrow.example/furrow/internal/model/spec"
 )
 
 // validator collects every problem of a scenario, so that one run shows them all.
@@ -99,6 +101,8 @@ func (v *validator) validatePipeline(path string, pipeline Pipeline) {
 	v.require(isFiniteNonNegative(pipeline.RateSkew), "%s.rate_skew %v is out of range", path, pipeline.RateSkew)
 	v.require(pipeline.Producers > 0, "%s.producers %d must be positive", path, pipeline.Producers)
 	v.require(pipeline.ProducerClass == "" || v.classSizes[pipeline.ProducerClass] > 0, "%s.producer_class %q has no nodes", path, pipeline.ProducerClass)
+	_, isPriorityValid := spec.ParsePriority(pipeline.Priority)
+	v.require(isPriorityValid || pipeline.Priority == "", "%s.priority %q must be %s", path, pipeline.Priority, spec.PriorityChoices)
 	v.validateCells(path+".consumer_zones", pipeline.ConsumerZones)
 	v.require(pipeline.Keys.Count > 0, "%s.keys.count %d must be positive", path, pipeline.Keys.Count)
 	v.require(isFiniteNonNegative(pipeline.Keys.Skew), "%s.keys.skew %v is out of range", path, pipeline.Keys.Skew)

@@ -112,7 +112,7 @@ func (p *Plan) GetKeyedLayout(id checker.EndpointID) KeyedLayout {
 
 // BuildSpec returns the definition that is submitted for the pipeline.
 func (p *Pipeline) BuildSpec() *furrowv1.PipelineSpec {
-	spec := &furrowv1.PipelineSpec{Name: p.Name}
+	spec := &furrowv1.PipelineSpec{Name: p.Name, Priority: p.Template.GetPriority()}
 	for index, stage := range p.Template.Stages {
 		setting, err := json.Marshal(p.behaviors[index])
 		if err != nil {

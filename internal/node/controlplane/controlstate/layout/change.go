@@ -38,7 +38,7 @@ type change struct {
 
 // ApplyUpdate returns the spec and the history of the pipeline's record after update.
 func (g Graph) ApplyUpdate(update Update) (*furrowv1.PipelineSpec, *controlstatepb.Layout, error) {
-	recorded := &furrowv1.PipelineSpec{Name: update.Definition.Name, Stages: g.stages}
+	recorded := &furrowv1.PipelineSpec{Name: update.Definition.Name, Priority: update.Definition.Priority, Stages: g.stages}
 	current := spec.GetDefinition(recorded)
 	if err := spec.CheckRewiring(current, update.Definition); err != nil {
 		return nil, nil, err

@@ -151,9 +151,12 @@ func (*Envelope_Message) isEnvelope_Body() {}
 
 // Message is a message of another service.
 type Message struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
-	Payload       []byte                 `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
+	Payload []byte                 `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
+	// The ident.Flow of both hops, from protocol version 4.
+	FlowTask      uint64 `protobuf:"varint,3,opt,name=flow_task,json=flowTask,proto3" json:"flow_task,omitempty"`
+	FlowPriority  uint32 `protobuf:"varint,4,opt,name=flow_priority,json=flowPriority,proto3" json:"flow_priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -202,6 +205,20 @@ func (x *Message) GetPayload() []byte {
 	return nil
 }
 
+func (x *Message) GetFlowTask() uint64 {
+	if x != nil {
+		return x.FlowTask
+	}
+	return 0
+}
+
+func (x *Message) GetFlowPriority() uint32 {
+	if x != nil {
+		return x.FlowPriority
+	}
+	return 0
+}
+
 var File_furrow_relay_v1_relay_proto protoreflect.FileDescriptor
 
 const file_furrow_relay_v1_relay_proto_rawDesc = "" +
@@ -214,10 +231,12 @@ const file_furrow_relay_v1_relay_proto_rawDesc = "" +
 	"\x04ping\x18\x04 \x01(\x06H\x00R\x04ping\x12\x14\n" +
 	"\x04pong\x18\x05 \x01(\x06H\x00R\x04pong\x124\n" +
 	"\amessage\x18\x06 \x01(\v2\x18.furrow.relay.v1.MessageH\x00R\amessageB\x06\n" +
-	"\x04body\"=\n" +
+	"\x04body\"\x7f\n" +
 	"\aMessage\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayloadB=Z;furrow.example/furrow/internal/node/messaging/relay/relaypbb\x06proto3"
+	"\apayload\x18\x02 \x01(\fR\apayload\x12\x1b\n" +
+	"\tflow_task\x18\x03 \x01(\x04R\bflowTask\x12#\n" +
+	"\rflow_priority\x18\x04 \x01(\rR\fflowPriorityB=Z;furrow.example/furrow/internal/node/messaging/relay/relaypbb\x06proto3"
 
 var (
 	file_furrow_relay_v1_relay_proto_rawDescOnce sync.Once

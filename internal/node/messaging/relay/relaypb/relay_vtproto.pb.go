@@ -172,6 +172,16 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FlowPriority != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FlowPriority))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.FlowTask != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FlowTask))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Payload) > 0 {
 		i -= len(m.Payload)
 		copy(dAtA[i:], m.Payload)
@@ -259,6 +269,12 @@ func (m *Message) SizeVT() (n int) {
 	l = len(m.Payload)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FlowTask != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FlowTask))
+	}
+	if m.FlowPriority != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FlowPriority))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -555,6 +571,44 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				m.Payload = []byte{}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FlowTask", wireType)
+			}
+			m.FlowTask = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FlowTask |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FlowPriority", wireType)
+			}
+			m.FlowPriority = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FlowPriority |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
