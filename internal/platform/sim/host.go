@@ -22,6 +22,8 @@ type Host struct {
 	DiskCapacity int64
 	// DiskReadBytes and DiskWrittenBytes count the values that the host has read and written.
 	DiskReadBytes, DiskWrittenBytes int64
+	// UplinkBytes and DownlinkBytes count the packets of Link.HasTransport that have entered each queue of the host's link.
+	UplinkBytes, DownlinkBytes int64
 	// SyncCount counts the fsyncs that had something to write.
 	SyncCount int
 	// HasDiskFault is set once the disk has been wiped, rolled back or damaged.

@@ -87,7 +87,11 @@ func (p path) transmitPacket(payloadBytes int) (queueDelay time.Duration, isLost
 	if !enqueue(&p.from.radio.uplinkEndTime, p.from.computeAirtime(size)) {
 		return queueDelay, true
 	}
+	p.from.UplinkBytes += int64(size)
 	meshDelay, hasArrived := p.transmitOverMesh(size)
 	isLost = !hasArrived || !p.isOpen() || p.drawLoss() || !enqueue(&p.to.radio.downlinkEndTime, p.to.computeAirtime(size))
+	if !isLost {
+		p.to.DownlinkBytes += int64(size)
+	}
 	return queueDelay + meshDelay, isLost
 }

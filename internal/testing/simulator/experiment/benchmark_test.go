@@ -27,6 +27,7 @@ var (
 	loadFactor       = flag.Float64("load-factor", 1, "multiplies the input rates of the file that -scenario names")
 	scenarioDuration = flag.Duration("duration", 0, "replaces the duration of the file that -scenario names")
 	hasNoChurn       = flag.Bool("no-churn", false, "removes the churn, which is not simulated, from the file that -scenario names")
+	hasCensus        = flag.Bool("census", false, "prints the bytes of the file that -scenario names, by purpose and by node")
 	scenarioPath     = flag.String("scenario", "", "the file that BenchmarkScenario runs instead of its own")
 )
 
@@ -186,7 +187,15 @@ func BenchmarkScenario(b *testing.B) {
 				definition.Nodes[index].Uptime = nil
 			}
 		}
-		runDefinitionBenchmark(b, "file", *definition, func(*experiment.Experiment) {})
+		var census *experiment.Census
+		runDefinitionBenchmark(b, "file", *definition, func(e *experiment.Experiment) {
+			if *hasCensus {
+				census = e.StartCensus()
+			}
+		})
+		if census != nil {
+			fmt.Print(census.Format())
+		}
 		return
 	}
 	for _, name := range []string{"gray_failures", "overload", "double_loss", "large_state"} {

@@ -85,6 +85,7 @@ type meter struct {
 	falseFailoverTimes                              map[string]time.Duration
 	undeliveredCount, falseFailoverCount, moveCount int
 	degradedNodes                                   []string
+	resultCount                                     int
 }
 
 // observeOutput takes a payload that a task or a consumer has received. An outage ends with an output of a replacement,
@@ -113,6 +114,7 @@ func (m *meter) getPipelineSamples(id checker.EndpointID) *pipelineSamples {
 func (m *meter) observeResult(result header) {
 	m.observeOutput(result)
 	m.undeliveredCount--
+	m.resultCount++
 	m.goodput.Add(m.world.Now())
 	latency := m.world.Now() - result.scheduledAt
 	if result.scheduledAt >= m.warmup.End {
