@@ -13,4 +13,5 @@
 
 ## Independent review
 
-An independent model reviewer agreed that this is [inherent](../../docs/guarantees.md#inherent-limits). It has no test, because no node can write such a log any longer.
+An independent model reviewer agreed that this is [inherent](../../docs/guarantees.md#inherent-limits).
+`TestStepsBeforeAnUpdateOfProtocolVersion1NeedReplaysRevision` requires the stop, and that the remedy loses nothing.

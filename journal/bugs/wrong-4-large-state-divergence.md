@@ -22,7 +22,7 @@
   `TestChecksumOfProtocolVersion2IsCompared`.
 
 **Narrowed.** Under load, the 2% left most batches of any state without a checksum. Up to 1 MiB, each batch of messages with effects now
-has one (`TestEveryBatchWithOutputsHasAChecksumUnlessThatIsTooSlow`).
+has one (now `TestEveryBatchWithEffectsHasAChecksum`).
 
 - **Cost:** one checksum per batch on the owner and on a hot standby: in Python 2.3 ms for 10,000 strings, and 16 ms at 1 MiB. It is 60 ms for 10,000 dataclasses.
 - **Regression:** a tester of the fix found a handler of 6 ms eight times slower, because each of its messages was a batch. A batch now runs
@@ -34,7 +34,7 @@ has one (`TestEveryBatchWithOutputsHasAChecksumUnlessThatIsTooSlow`).
 
 **Fix.** Timers with effects now require the checksum too. The timers of a burst share a batch, and the executor skips one that an earlier step of that batch has set or
 canceled (`TestTimersOfABurstShareASlowChecksum`). The exemption of large states now depends on time: a batch waits for a checksum of up to 0.1 s, or of up to 1 s once the instance has
-used `record` or has replayed a step with other effects. One slow checksum exempts nothing (`TestEveryBatchWithOutputsHasAChecksumUnlessThatIsTooSlow`, `TestOneSlowChecksumExemptsNoBatch`).
+used `record` or has replayed a step with other effects. One slow checksum exempts nothing (`TestOneSlowChecksumExemptsNoBatch`).
 
 **Cost.** Those outputs wait for the checksum, and a busy task spends its idle time on it. A batch of a backlog may now run for 4 s, so that checksums take at most a fifth of the time.
 
@@ -52,8 +52,8 @@ Python task, on four local nodes. Each figure is one run on a heavily loaded 8-c
 **What remains, and why.** If no checksum follows a step, a correct task with a timestamp and a diverged one leave equal logs and equal replays, so no rule of the successor can stop only the
 second. The owner would have to withhold the outputs until a checksum, and with either attempt correct programs of 005bf5f no longer keep up with their input. That leaves:
 
-- A checksum above 1 s, and a series of short timers. The first owner of a task has replayed nothing and cannot know that its payloads vary, so its limit is 0.1 s unless it uses `record`
-  (`TestDivergenceAfterTheLastChecksumIsDetectedDespiteVaryingPayloads`, an expected failure).
+- A checksum above 1 s, and a series of short timers. The first owner of a task has replayed nothing and cannot know that its payloads vary, so its limit is 0.1 s unless it uses `record`.
+  That gap is [closed](#closed-every-batch-with-effects-has-a-checksum), and its expected failure is deleted.
 - Some batches that are cut short, as described below.
 
 **Regression of the timer batches.** An independent model tester found that a fast periodic timer raised their size, so that 60 slow timers ran as one batch, and
@@ -67,7 +67,7 @@ end at that limit, as batches of messages do (`TestBatchOfTimersFitsOnASmallDisk
 **Symptom.** A successor adopted the first steps of a batch without the last, which has the checksum. In the simulator, a count then jumped by the successor's offset, and the task kept running.
 
 **Fix for failovers.** From protocol 3, the steps of a batch with a checksum are one record, which has all their outputs. Delivery and trimming already handled records with many outputs, and a record that
-a failover cuts short does not exist. So only the writer and recovery had to change (`TestFailoverWithinABatchHidesNoDivergence`, `TestBatchIsRecoveredAsItsSteps`, `TestStepsShareARecordOnlyFromProtocolVersion3`).
+a failover cuts short does not exist. So only the writer and recovery had to change (`TestFailoverWithinABatchHidesNoDivergence`, `TestBatchIsRecoveredAsItsSteps`, `TestStepsOfABatchShareARecord`).
 `TestBatchesUnderRandomFaults` aims faults at such records, and requires that each replay ends with a checksum. Without the fix, two did not in 100 seeds.
 
 **Cost.** A batch's outputs and acknowledgements wait until all of it has committed. On the simulated field radio, a backlog of 3,000 outputs of 4 KB took 3.6% longer, over ten seeds.

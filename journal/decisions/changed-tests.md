@@ -100,12 +100,12 @@ These had become weaker.
 | `TestConcurrentPlansSpread…` | A mean replaced the maximum of 8, so nothing bounded the worst case. | The 80th percentile must be at most 8, and the maximum 10. That is **still weaker**: 3 of 30 seeds reach 9. Its author measured that 11% of seeds exceeded 8 before, too. |
 | `TestTreeReachesAllUsersUnderRandomFaults` | With a restart during the upload, its faults began 4 s after it instead of at once. | Both forms run, and pass. |
 | `TestPublishTokenCannotUseTheProducerOfAnotherToken` | It was deleted as fixed, but its replacement uses a new option. The original still fails. | Restored, with the row [SECURITY-7](../bugs/security-7-producer-names.md). |
-| `TestUnchangedCodeReplaysAfterAnUpdateInProtocolVersion1`, `TestLateSurplusResultOfVersion2IsRefused` | Two expected failures were deleted, although stored data can still show HANG-56 and WRONG-25. | Both are documented limits, without a test. |
+| `TestUnchangedCodeReplaysAfterAnUpdateInProtocolVersion1`, `TestLateSurplusResultOfVersion2IsRefused` | Two expected failures were deleted, although stored data can still show HANG-56 and WRONG-25. | Both are documented limits, and have [tests again](#restored-assertions-of-bbb3013). |
 
 | Test | Verdict |
 | --- | --- |
 | `TestEveryBatchWithEffectsHasAChecksum`, `slow_batch_test.go`, the former expected failures of WRONG-4, 11 and 14, LOSS-13, 39, 40 and 43, and OTHER-30 and 32 | Stricter. |
-| The rolling upgrade | Stricter in its faults, and from `bbb3013` only. It no longer checks the versions in `node list`, or updates stateful code while releases are mixed. |
+| The rolling upgrade | Stricter in its faults, and from `bbb3013` only. It had lost four checks, which are [restored](#restored-assertions-of-bbb3013). |
 | The upgrade's `task move` | As strict for the upgrade. It repeats a move after `CONFLICT`, which prepares a fault, so it would no longer notice a needless conflict. |
 | `TestAPI/deleted_pipeline`, `TestStageThatFitsNoNodeIsRefused` | As strict, with one more case each. |
 | `TestOutageAcrossALostQuorum…`, `TestGraphChangesUnderRandomFaults` | Stricter: six seeds, and more of the rarest events. |
@@ -167,3 +167,17 @@ snapshots in short events, and claims on a local verdict. Reading found [an igno
 
 **The testbed's wait for overdue large messages** (`22d0a20d`) was read by a model developer who did not write it. It is as strict: a missed deadline still fails the run, and a message
 that never arrives is still reported under P1. Only the time after which a late message counts as lost has grown.
+
+## Restored assertions of `bbb3013`
+
+An independent model reviewer compared these with the release. Each passes without a change of the product.
+
+| Test | What was lost | Now |
+| --- | --- | --- |
+| The rolling upgrade | 200 new results after each restart. | Required of both loaded pipelines, after each restart and also while a killed owner is down. |
+| | Load and updates on stateful code. | A second loaded pipeline has it, with a hot standby. It is updated while releases are mixed, and right after a SIGKILL of its owner, both before and after the switch of the protocol. |
+| | The versions in `node list`. | Each node must have that of its binary. The release is built from a clone, so that the two differ. |
+| | The refusal of an old consumer after a rescale. | A consumer of `bbb3013` sets `group_index`, so it must get the result instead. A stream without that field must get the refusal, which had no test. |
+| `TestStepsShareARecordOnlyFromProtocolVersion3` | The bound on the records of a batch, which was deleted with the half for protocol 2. | `TestStepsOfABatchShareARecord` has the same bound, at protocols 3 and 4. |
+| `TestUnchangedCodeReplaysAfterAnUpdateInProtocolVersion1` (HANG-56) | The whole test. | `TestStepsBeforeAnUpdateOfProtocolVersion1NeedReplaysRevision` has its scenario. It requires the stop, and then all results after the remedy. |
+| `TestLateSurplusResultOfVersion2IsRefused` (WRONG-25) | The whole test. | `TestLateSurplusResultIsRefusedFromVersion3` has its program, in versions 2 and 3. |

@@ -22,10 +22,11 @@ stages:
   - {name: output, inputs: [ledger], handler: identity}
 `
 	// ledgerTaskIndex is the index of a task of the stage ledger in the pipeline's status.
-	ledgerTaskIndex = 2
-	ledgerTaskCount = 5
-	ledgerKeyCount  = 7
-	keyedLedgerPath = "testdata/keyed_ledger.py"
+	ledgerTaskIndex    = 2
+	ledgerTaskCount    = 5
+	ledgerKeyCount     = 7
+	keyedLedgerPath    = "testdata/keyed_ledger.py"
+	statefulLedgerPath = "testdata/ledger.py"
 )
 
 // ledgerEntry is a result of testdata/ledger.py.
@@ -47,7 +48,7 @@ type ledgerState struct {
 // applyLedger submits or updates a pipeline whose code has the given factor.
 func (c *cluster) applyLedger(action, pipeline string, factor int, hasStandby bool, flags ...string) {
 	c.t.Helper()
-	source, err := os.ReadFile(cmp.Or(c.ledgerPath, "testdata/ledger.py"))
+	source, err := os.ReadFile(cmp.Or(c.ledgerPath, statefulLedgerPath))
 	require.NoError(c.t, err)
 	c.writeFile("ledger.py", strings.Replace(string(source), "FACTOR = 1", fmt.Sprint("FACTOR = ", factor), 1))
 	path := c.writeFile("ledger.yaml", fmt.Sprintf(ledgerPipeline, pipeline, hasStandby))

@@ -3,13 +3,19 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+	"furrow.example/furrow/proto/furrow/v1/furrowv1connect"
 )
 
 // previousRelease is the commit of the last release. A shallow clone needs `git fetch --unshallow`.
@@ -18,9 +24,9 @@ const previousRelease = "bbb3013"
 // buildRelease returns a directory with the sources of releaseCommit and its binary, furrow.
 func buildRelease(t *testing.T, releaseCommit string) string {
 	directory := t.TempDir()
-	runProgram(t, "../..", "git", "archive", "--output", filepath.Join(directory, "source.tar"), releaseCommit)
-	runProgram(t, directory, "tar", "-xf", "source.tar")
-	runProgram(t, directory, "go", "build", "-trimpath", "./cmd/furrow")
+	runProgram(t, "../..", "git", "clone", "--shared", "--no-checkout", ".", directory)
+	runProgram(t, directory, "git", "checkout", "--detach", releaseCommit)
+	runProgram(t, directory, "go", "build", "-trimpath", "-buildvcs=true", "./cmd/furrow") // The binary's version names the commit.
 	return directory
 }
 
@@ -76,13 +82,16 @@ func (c *cluster) spoolLedger(pipeline string, count int) {
 	c.runCommand(formatLedgerInput(count), "publish", pipeline, "--spool", "--producer", "camera", "--key-separator", ",", "--address", c.nodes[0].APIAddress)
 }
 
-// upgradeFixture is a cluster of previousRelease, whose clients publish to the pipeline live and consume it throughout.
+// livePipelines maps the pipelines that are under load throughout the upgrade to their code.
+var livePipelines = map[string]string{"live": keyedLedgerPath, "stateful": statefulLedgerPath}
+
+// upgradeFixture is a cluster of previousRelease, whose clients publish to livePipelines and consume them throughout.
 type upgradeFixture struct {
 	old, upgraded *cluster
 	// upgradedCount is the number of nodes, from the first, that run this release.
 	upgradedCount int
-	// factor is that of the code of live.
-	factor       int64
+	// factors holds that of the code of each of livePipelines.
+	factors      map[string]int64
 	spooledCount int
 }
 
@@ -93,19 +102,55 @@ func (f *upgradeFixture) restartNodes(signal syscall.Signal, whileDown func(), i
 	}
 	whileDown()
 	for _, index := range indexes {
-		release := f.old
-		if index < f.upgradedCount {
-			release = f.upgraded
-		}
-		release.relaunchNode(f.old.nodes[index].Name)
+		f.getRelease(index).relaunchNode(f.old.nodes[index].Name)
 	}
 	f.old.waitUntil("all nodes have joined", func() bool {
 		return !slices.ContainsFunc(indexes, func(index int) bool { return !f.old.isMember(f.old.nodes[index]) })
 	})
 	f.old.waitForMembers(len(f.old.nodes))
 	f.old.waitUntilHealthy("backlog")
-	f.old.waitUntilHealthy("live")
-	f.old.waitForTicks("live", f.factor)
+	f.waitForLiveProgress()
+}
+
+// waitForLiveProgress waits for 200 new results of each of livePipelines, and for its timers.
+func (f *upgradeFixture) waitForLiveProgress(lostNodes ...string) {
+	for pipeline := range livePipelines {
+		f.old.waitForProgress(pipeline, lostNodes...)
+		f.old.waitForTicks(pipeline, f.factors[pipeline])
+	}
+}
+
+// applyLiveCode submits or updates pipelines with their next factor, through node.
+func (f *upgradeFixture) applyLiveCode(c *cluster, action string, node devNode, pipelines ...string) {
+	for _, pipeline := range pipelines {
+		f.factors[pipeline]++
+		c.ledgerPath = livePipelines[pipeline]
+		c.applyLedger(action, pipeline, int(f.factors[pipeline]), pipeline == "stateful", "--address", node.APIAddress)
+	}
+}
+
+// updateDuringFailover updates the pipeline stateful right after a SIGKILL of the owner of one of its tasks.
+func (f *upgradeFixture) updateDuringFailover() {
+	owner := f.old.waitUntilHealthy("stateful")[ledgerTaskIndex].Node
+	index := slices.IndexFunc(f.old.nodes, func(node devNode) bool { return node.Name == owner })
+	f.restartNodes(syscall.SIGKILL, func() { f.applyLiveCode(f.upgraded, "update", f.old.nodes[(index+1)%f.upgradedCount], "stateful") }, index)
+}
+
+// requireListedVersions expects `node list` to show the version of each node's release.
+func (f *upgradeFixture) requireListedVersions() {
+	expected := `VERSION\n`
+	for index, node := range f.old.nodes {
+		expected += node.Name + " .* " + regexp.QuoteMeta(strings.Fields(f.getRelease(index).runCommand("", "version"))[1]) + `\n`
+	}
+	require.NotEqual(f.old.t, f.old.runCommand("", "version"), f.upgraded.runCommand("", "version"))
+	require.Regexp(f.old.t, expected+"$", f.upgraded.runCommand("", "node", "list", "--address", f.old.nodes[0].APIAddress))
+}
+
+func (f *upgradeFixture) getRelease(nodeIndex int) *cluster {
+	if nodeIndex < f.upgradedCount {
+		return f.upgraded
+	}
+	return f.old
 }
 
 func (f *upgradeFixture) upgradeNextNode() {
@@ -132,10 +177,7 @@ func (f *upgradeFixture) killOwner(isUpgraded bool) {
 		})
 	}
 	f.old.waitUntil(name+" owns the task", func() bool { return f.old.waitUntilHealthy("live")[ledgerTaskIndex].Node == name })
-	f.restartNodes(syscall.SIGKILL, func() {
-		f.old.waitUntilHealthy("live", name)
-		f.old.waitForTicks("live", f.factor)
-	}, index)
+	f.restartNodes(syscall.SIGKILL, func() { f.waitForLiveProgress(name) }, index)
 }
 
 // cutQuorum kills all nodes but the first, which is upgraded, and the last, which is not.
@@ -149,7 +191,7 @@ func (f *upgradeFixture) cutQuorum() {
 	}, 1, 2, 3)
 }
 
-// The pipeline backlog has stateful code and unread results, and the others keyed state; all have timers. The pipeline spooled gets
+// The pipeline backlog has stateful code and unread results, and spooled and paused have keyed state; all have timers. The pipeline spooled gets
 // messages from a spool before each node's upgrade, and keeps its results. The spool of paused outlasts the upgrade.
 func TestRollingUpgradeUnderFaultsLosesNothing(t *testing.T) {
 	t.Parallel()
@@ -160,7 +202,7 @@ func TestRollingUpgradeUnderFaultsLosesNothing(t *testing.T) {
 	upgraded := &cluster{t: t, directory: old.directory, nodes: old.nodes, ledgerPath: keyedLedgerPath}
 	old.applyLedger("submit", "backlog", 1, true)
 	old.ledgerPath = keyedLedgerPath
-	for _, pipeline := range []string{"live", "spooled", "paused"} {
+	for _, pipeline := range []string{"spooled", "paused"} {
 		old.applyLedger("submit", pipeline, 1, false)
 	}
 	old.runCommand(formatLedgerInput(2000), "publish", "backlog", "--producer", "camera", "--key-separator", ",")
@@ -168,17 +210,24 @@ func TestRollingUpgradeUnderFaultsLosesNothing(t *testing.T) {
 	old.waitUntilHealthy("paused")
 	old.pausePipeline("paused")
 	old.spoolLedger("paused", 300)
-	old.startFollowing("live")
-	stopPublishing := old.startPublishingLines(formatLedgerLine, "publish", "live", "--producer", "camera", "--key-separator", ",")
+	old.runCommand(fmt.Sprintf(scaledPipeline, 1), "pipeline", "submit", "-")
+	f := &upgradeFixture{old: old, upgraded: upgraded, factors: map[string]int64{}}
+	f.applyLiveCode(old, "submit", old.nodes[0], "stateful", "live")
+	stopFunctions := map[string]func() int{}
+	for pipeline := range livePipelines {
+		old.startFollowing(pipeline)
+		stopFunctions[pipeline] = old.startPublishingLines(formatLedgerLine, "publish", pipeline, "--producer", "camera", "--key-separator", ",")
+	}
+	f.waitForLiveProgress()
 
-	f := &upgradeFixture{old: old, upgraded: upgraded, factor: 1}
 	f.upgradeNextNode()
 	f.upgradeNextNode()
 	f.killOwner(true)
 	f.cutQuorum()
 	f.upgradeNextNode()
-	f.factor = 2
-	upgraded.applyLedger("update", "live", 2, false, "--address", old.nodes[0].APIAddress)
+	f.requireListedVersions()
+	f.updateDuringFailover()
+	f.applyLiveCode(upgraded, "update", old.nodes[0], "stateful", "live")
 	upgraded.requireRefusalOfArtifacts()
 	f.killOwner(false)
 	f.upgradeNextNode()
@@ -188,10 +237,14 @@ func TestRollingUpgradeUnderFaultsLosesNothing(t *testing.T) {
 	f.killOwner(true) // A task switches to the new protocol at its next assignment.
 	upgraded.rescaleLedger()
 	require.NotContains(t, upgraded.runCommand("", "pipeline", "list", "--json"), "tree:", "an unchanged artifact became new code")
-	old.waitForTicks("live", 2)
-	liveCount := stopPublishing()
-	old.waitUntil("the follower has all results", func() bool { return strings.Count(old.readFile("live.results"), "\n") >= liveCount })
-	requireLedgerOf(t, liveCount, old.readFile("live.results"))
+	old.waitForTicks("live", f.factors["live"])
+	f.updateDuringFailover()
+	for pipeline, stopPublishing := range stopFunctions {
+		count := stopPublishing()
+		old.waitUntil("the follower has all results", func() bool { return strings.Count(old.readFile(pipeline+".results"), "\n") >= count })
+		requireLedgerOf(t, count, old.readFile(pipeline+".results"))
+	}
+	f.checkConsumersAfterRescale()
 
 	script := old.newPythonCommand(releaseDirectory, "testdata/read_backlog.py", old.writeFile("input", formatLedgerInput(2100)), "700")
 	require.NoError(t, old.startCommand("python", script).Wait())
@@ -204,6 +257,26 @@ func TestRollingUpgradeUnderFaultsLosesNothing(t *testing.T) {
 	upgraded.requireLedgerRest("spooled", f.spooledCount+100, "")
 	require.Empty(t, (&droneFixture{cluster: upgraded, drone: &old.nodes[0]}).listSpools("held", "loss"))
 	old.requireNoLoggedError()
+}
+
+const scaledPipeline = "{name: scaled, stages: [{name: first, handler: identity}, {name: last, inputs: [first], handler: identity, parallelism: %d}]}"
+
+// checkConsumersAfterRescale rescales a last stage. The consumer of previousRelease follows that, and a stream without group_index is refused.
+func (f *upgradeFixture) checkConsumersAfterRescale() {
+	t := f.old.t
+	f.upgraded.waitUntilHealthy("scaled")
+	f.upgraded.runCommand(fmt.Sprintf(scaledPipeline, 2), "pipeline", "update", "-")
+	f.old.runCommand("after\n", "publish", "scaled")
+	token := f.old.createToken("admin")
+	var pipeline furrowv1.Pipeline
+	require.NoError(t, protojson.Unmarshal([]byte(f.old.postJSON(token, "GetPipeline", `{"name": "scaled", "confirm": true}`, http.StatusOK)), &pipeline))
+	stream := furrowv1connect.NewFurrowServiceClient(f.old.newHTTPClient(), "https://"+f.old.nodes[0].APIAddress).ConsumeStream(t.Context())
+	stream.RequestHeader().Set("Authorization", "Bearer "+token)
+	task := &furrowv1.TaskReference{PipelineId: pipeline.GetId(), Stage: "last"}
+	require.NoError(t, stream.Send(&furrowv1.ConsumeStreamRequest{Task: task, Consumer: "test"}))
+	_, err := stream.Receive()
+	require.Regexp(t, "CONFLICT.*upgrade the client", err)
+	require.Equal(t, "after\n", f.old.runCommand("", "consume", "scaled", "--consumer", "test", "--count", "1"))
 }
 
 // requireRefusalOfArtifacts asks the first node, which is upgraded, and the last, which is not.

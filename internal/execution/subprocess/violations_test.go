@@ -54,6 +54,15 @@ func TestLateSurplusResultUsesNoAttemptOfTheNextStep(t *testing.T) {
 	require.ErrorIs(t, err, executor.ErrEndedWhileIdle)
 }
 
+// A result of version 2 has no step number, so a repeated one equals that of the next step (WRONG-25).
+func TestLateSurplusResultIsRefusedFromVersion3(t *testing.T) {
+	for version, isRefused := range map[string]bool{"2": false, "3": true} {
+		b := startScriptedTask(t, version, "first = result if number == 1 else first; connection.sendall(first); time.sleep(600 * (number - 1))")
+		_, err := processSteps(b, newStep("a"), newStep("b"))
+		require.Equal(t, isRefused, err != nil, "version %s: %v", version, err)
+	}
+}
+
 func TestOversizedFramesAreRefusedBeforeDecoding(t *testing.T) {
 	for _, frame := range []string{
 		`encode(b"p", struct.pack("<I", 200_000) + bytes(12 * 200_000 + 8))`,

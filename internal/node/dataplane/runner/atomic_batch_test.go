@@ -9,9 +9,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
 	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
+	"furrow.example/furrow/internal/testing/simulator"
 	"furrow.example/furrow/task"
 )
 
@@ -70,6 +73,32 @@ func checkFailoverWithinABatch(t *testing.T, outputBytes, maxWriteCount int) {
 			return count
 		}
 		require.Equal(t, laterCount, parseCount(21+laterCount)-parseCount(21), "writeCount is %d", writeCount)
+	}
+}
+
+func TestStepsOfABatchShareARecord(t *testing.T) {
+	t.Parallel()
+	const messageCount = 50
+	for _, version := range []uint32{controlstate.PreviousProtocolVersion, controlstate.CurrentProtocolVersion} {
+		f := startFixture(t, simulator.Options{Seed: 1, NodeCount: 9, ProtocolVersion: version}, "handler: count")
+		f.startConsumer()
+		owner := f.GetTask(f.middle).Owner.Name
+		require.NotContains(t, []string{f.GetTask(f.source).Owner.Name, f.GetTask(f.sink).Owner.Name}, owner)
+		recordIndexes := map[uint64]bool{}
+		f.interceptEnvelopes(func(packet sim.Packet, envelope *proxypb.Envelope) bool {
+			for _, part := range envelope.GetDelivery().GetParts() {
+				if packet.From.Name == owner {
+					recordIndexes[part.Index] = true
+				}
+			}
+			return true
+		})
+		for range messageCount {
+			f.producer.Publish("key", nil)
+		}
+		f.waitForResultCount(messageCount)
+		require.NotEmpty(t, recordIndexes)
+		require.Less(t, len(recordIndexes), messageCount/2)
 	}
 }
 
