@@ -6,8 +6,6 @@
 
 - On a starved host, one run of `field_half` on `005bf5f` [reported P1](decisions/fault-scenarios.md#the-last-code) for a step that ran again. It is not traced, so its cause may remain. All messages arrived.
 - A second deletion of WAL files, between their restoration and the node's next open, finds no descriptor that holds them. The disk then counts as lost or rolled back.
-- A forced recovery that undoes the addition of a per-node stage deletes that stage's state without a report.
-- After a rollback of its disk, a per-node task computes from the earlier state, so outputs that follow the operator's `spool discard` can repeat uploaded ones. So can a restored timer that emits only at its second expiry.
 
 ## Hang
 

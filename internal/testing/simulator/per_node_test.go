@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -50,6 +51,14 @@ func newSurveyHandlers() task.Registry {
 				ctx.Emit("key", []byte(message.Timer))
 			} else {
 				ctx.SetTimer(string(message.Payload), 10*time.Second)
+			}
+			return nil
+		}),
+		// tick expires every 10 s, and emits the number of every second expiry.
+		"tick": task.Stateless(func(ctx task.Context, message task.Message) error {
+			number, _ := strconv.Atoi(message.Timer) // A message is number 0.
+			if ctx.SetTimer(fmt.Sprint(number+1), 10*time.Second); number > 0 && number%2 == 0 {
+				ctx.Emit("key", []byte(message.Timer))
 			}
 			return nil
 		}),

@@ -44,7 +44,7 @@ func findRemovedReader(definition *nodetaskpb.Definition, pipeline *controlstate
 func adoptRevision(previous *nodetaskpb.Definition, pipeline *controlstate.Pipeline, stageIndex int, node string) *nodetaskpb.Definition {
 	next := &nodetaskpb.Definition{
 		Spec: extractSpec(pipeline, stageIndex, node), ClusterRevision: pipeline.Revision, Revision: max(pipeline.Revision, previous.GetRevision()+1),
-		RetiredCode: slices.Clip(previous.GetRetiredCode()),
+		RetiredCode: slices.Clip(previous.GetRetiredCode()), Generation: previous.GetGeneration(),
 	}
 	if next.CodeRevision = next.Revision; previous == nil {
 		next.CodeRevision = pipeline.GetCodeRevision(stageIndex) // The log may have outlived a damaged definition.

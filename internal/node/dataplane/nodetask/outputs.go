@@ -39,7 +39,7 @@ type readerOutputs struct {
 
 func newOutputs(owner *run) *outputs {
 	stored := owner.task.getStorage()
-	index := min(max(stored.readNumber(progressStream, 0), owner.log.FirstIndex()-1), owner.log.LastIndex())
+	index := min(max(stored.readNumber(progressStream, spooledRecord), owner.log.FirstIndex()-1), owner.log.LastIndex())
 	return &outputs{run: owner, storage: stored, addedIndex: index, spooledIndex: index}
 }
 
@@ -63,11 +63,15 @@ func (o *outputs) addRecord(record steplog.Record) {
 	addStep(record.GetStep(), len(emitted))
 }
 
-// classifyStep reports whether step, which ends at logIndex, derives from an uncertain timer. The timers that the step of such
-// a timer sets are not uncertain, or a periodic one would be held for ever.
+// classifyStep reports whether step, which ends at logIndex, derives from an uncertain timer. The timers that such a step
+// sets are uncertain too.
 func (o *outputs) classifyStep(step *steplogpb.Step, logIndex uint64) (isUncertain bool) {
 	if timer := step.GetTimer(); timer != nil {
-		return timer.Index <= o.storage.uncertainIndex && o.storage.uncertainIndex != 0
+		isUncertain = o.storage.isTimerUncertain(timer.Index)
+		if isUncertain && len(step.TimerChanges) > 0 {
+			o.storage.setInheritedIndex(max(o.storage.inheritedIndex, logIndex))
+		}
+		return isUncertain
 	}
 	isUncertain = step.GetPublished() != nil && o.run.task.feed.IsInputUncertain(step.GetPublished().Producer)
 	if isUncertain && len(step.TimerChanges) > 0 {
@@ -124,7 +128,9 @@ func (o *outputs) finishCommit() {
 	o.trimLog()
 }
 
-func (o *outputs) writeProgress() { o.storage.writeNumber(progressStream, 0, o.spooledIndex) }
+func (o *outputs) writeProgress() {
+	o.storage.writeNumber(progressStream, spooledRecord, o.spooledIndex)
+}
 
 // spoolLoggedOutputs completes the work of finishCommit for all entries of the log. A crash may have interrupted it.
 func (o *outputs) spoolLoggedOutputs() (err error) {

@@ -8,7 +8,6 @@ package nodetask
 
 import (
 	"slices"
-	"time"
 
 	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/model/ident"
@@ -19,9 +18,6 @@ import (
 	"furrow.example/furrow/internal/platform"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
-
-// deletionRetryInterval separates the attempts to confirm that the pipeline of a stored log was deleted.
-const deletionRetryInterval = 30 * time.Second
 
 // Control is the part of the control plane that per-node tasks use.
 type Control interface {
@@ -114,32 +110,6 @@ func (s *Service) addTasks(pipeline *controlstate.Pipeline) {
 		if spec.IsPerNode(stage) && !spec.IsRetired(stage) && s.tasks[id] == nil {
 			s.tasks[id] = newTask(s, id, pipeline.Spec.Name, stage.Name)
 		}
-	}
-}
-
-// deleteOrphanedStorages deletes the state of removed stages and deleted pipelines.
-func (s *Service) deleteOrphanedStorages() {
-	for _, orphan := range platform.ListSortedValues(s.storages) {
-		if s.tasks[orphan.task] != nil || !s.Control.IsMember() {
-			continue
-		}
-		if _, found := s.Control.State().Pipeline(orphan.task.Pipeline()); found {
-			s.deleteStorage(orphan)
-			continue
-		}
-		s.deletionAlarm.FireWithin(deletionRetryInterval)
-		s.Control.ConfirmDeleted(orphan.task.Pipeline(), func(isDeleted bool) {
-			if isDeleted && s.tasks[orphan.task] == nil {
-				s.deleteStorage(orphan)
-			}
-		})
-	}
-}
-
-func (s *Service) deleteStorage(deleted *storage) {
-	if s.storages[deleted.task] == deleted {
-		delete(s.storages, deleted.task)
-		deleted.deleteStreams()
 	}
 }
 

@@ -15,8 +15,18 @@ const (
 	entryStream = iota
 	// definitionStream has the number of chunks of a Definition at version<<chunkBits. The chunks follow that index, and are written before it.
 	definitionStream
-	// progressStream has, at index 0, the last log index whose outputs are spooled, and at index 1, storage.uncertainIndex.
+	// progressStream has the numbers below.
 	progressStream
+)
+
+// The indexes in progressStream.
+const (
+	// spooledRecord is the last log index whose outputs are spooled.
+	spooledRecord = iota
+	uncertainRecord
+	inheritedRecord
+	// reportRecord is 1 while a report says that a forced recovery has undone the stage.
+	reportRecord
 )
 
 const (
@@ -29,24 +39,36 @@ type storage struct {
 	store platform.Store
 	task  ident.TaskID
 	logID uint64
-	// The timers that were set up to uncertainIndex of the log may have expired before a loss too.
-	uncertainIndex uint64
+	// The timers that were set up to uncertainIndex of the log may have expired before a loss too. So may those that
+	// their steps set, the last of which is at inheritedIndex. An operator's release resets that index.
+	uncertainIndex, inheritedIndex uint64
 }
 
 func (s *storage) setUncertainIndex(index uint64) {
 	if index != s.uncertainIndex {
 		s.uncertainIndex = index
-		s.writeUncertainIndex()
+		s.writeNumber(progressStream, uncertainRecord, index)
 	}
 }
 
-func (s *storage) writeUncertainIndex() { s.writeNumber(progressStream, 1, s.uncertainIndex) }
+func (s *storage) setInheritedIndex(index uint64) {
+	if index != s.inheritedIndex {
+		s.inheritedIndex = index
+		s.writeNumber(progressStream, inheritedRecord, index)
+	}
+}
+
+func (s *storage) isTimerUncertain(timerIndex uint64) bool {
+	lastIndex := max(s.uncertainIndex, s.inheritedIndex)
+	return lastIndex != 0 && timerIndex <= lastIndex
+}
 
 func loadStorages(store platform.Store) map[ident.TaskID]*storage {
 	loaded := map[ident.TaskID]*storage{}
 	for _, stream := range store.ListStreams(platform.SpaceNodeTask) {
 		stored := &storage{store: store, task: ident.TaskID(stream.ID[0]), logID: stream.ID[1]}
-		loaded[stored.task], stored.uncertainIndex = stored, stored.readNumber(progressStream, 1)
+		loaded[stored.task], stored.uncertainIndex = stored, stored.readNumber(progressStream, uncertainRecord)
+		stored.inheritedIndex = stored.readNumber(progressStream, inheritedRecord)
 	}
 	return loaded
 }

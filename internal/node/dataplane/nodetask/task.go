@@ -36,13 +36,16 @@ type task struct {
 func newTask(node *Service, id ident.TaskID, pipelineName, stageName string) *task {
 	t := &task{node: node, id: id, stageName: stageName}
 	t.feed = node.Spools.OpenFeed(id.Pipeline(), pipelineName, stageName, t.updateRun)
-	t.feed.ExplainStall = t.explainStall
+	t.feed.ExplainStall, t.feed.OnUncertainRelease = t.explainStall, t.trustInheritedTimers
 	t.adoptionAlarm = platform.NewAlarm(node.env.Clock, t.followView)
 	if stored := node.storages[id]; stored != nil {
 		t.definition = stored.readDefinition()
 		if t.definition != nil && t.definition.Spec.Stages[id.StageIndex()].Name != stageName { // A forced recovery has given the index to another stage.
+			node.reportUndoneStage(stored, t.definition)
 			node.deleteStorage(stored)
 			t.definition = nil
+		} else {
+			node.withdrawReport(stored)
 		}
 	}
 	return t
@@ -80,6 +83,10 @@ func (t *task) followView() {
 		t.adoptionAlarm.Reset(adoptionPollInterval)
 	default:
 		t.setDefinition(adoptRevision(t.definition, pipeline, t.id.StageIndex(), t.node.env.Self.Name))
+	}
+	if generation := t.node.Control.State().Generation(); t.definition != nil && t.definition.Generation < generation {
+		t.definition.Generation = generation
+		t.setDefinition(t.definition)
 	}
 	t.feed.Refusal = t.findRefusal(stage, isEligible)
 	t.updateRun()
@@ -132,6 +139,13 @@ func (t *task) markUncertainTimers() {
 	}
 }
 
+// trustInheritedTimers ends the hold of a periodic timer, which would otherwise pass its uncertainty on without end.
+func (t *task) trustInheritedTimers() {
+	if stored := t.node.storages[t.id]; stored != nil {
+		stored.setInheritedIndex(0)
+	}
+}
+
 func (t *task) endRun() {
 	if ended := t.run; ended != nil {
 		t.run = nil
@@ -170,8 +184,10 @@ func (t *task) handleDamage(stream platform.Stream, index uint64) {
 	case t.definition == nil || stream.ID[1] != t.getStorage().logID:
 	case stream.ID[2] == definitionStream:
 		t.setDefinition(t.definition)
-	case stream.ID[2] == progressStream && index == 1:
-		t.getStorage().writeUncertainIndex()
+	case stream.ID[2] == progressStream && index == uncertainRecord:
+		t.getStorage().writeNumber(progressStream, index, t.getStorage().uncertainIndex)
+	case stream.ID[2] == progressStream && index == inheritedRecord:
+		t.getStorage().writeNumber(progressStream, index, t.getStorage().inheritedIndex)
 	case t.run == nil || t.run.parts == nil:
 	case stream.ID[2] == progressStream:
 		t.run.outputs.writeProgress()

@@ -36,6 +36,8 @@ type Feed struct {
 	Refusal error
 	// ExplainStall returns why the task takes no input, or "".
 	ExplainStall func() string
+	// OnUncertainRelease runs when an operator releases outputs of the task's pipeline that had IsUncertain.
+	OnUncertainRelease func()
 
 	// logged is nil unless the task runs. readers then has the spools of which it has read any batch.
 	logged  *steplog.State

@@ -172,6 +172,15 @@ func (f *Feed) IsInputUncertain(producer *steplogpb.Producer) bool {
 	return false
 }
 
+// announceUncertainRelease takes the release of this spool as proof that the timers of its pipeline have reached new outputs.
+func (s *spool) announceUncertainRelease() {
+	for _, feed := range s.feeds {
+		if s.hasUncertainBatch && s.concernsPipeline(feed.target.PipelineId) {
+			feed.OnUncertainRelease()
+		}
+	}
+}
+
 func (s *spool) hasOpenRepetitionRange() bool {
 	return slices.ContainsFunc(s.state.RepetitionRanges, func(held *spoolpb.BatchRange) bool { return held.End == math.MaxUint64 })
 }

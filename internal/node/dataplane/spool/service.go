@@ -127,6 +127,7 @@ func (s *Service) Release(id string, done func(error)) {
 			open.state.ReleaseCount++
 			open.writeState()
 		}
+		held.announceUncertainRelease()
 		held.state.Target = &spoolpb.Target{PipelineId: uint64(pipeline.ID), Pipeline: pipeline.Spec.Name, Stage: held.state.Target.Stage}
 		held.state.HoldCause, held.state.FirstTask, held.state.Partitions, held.state.RepetitionRanges = "", 0, nil, nil
 		held.writeState()

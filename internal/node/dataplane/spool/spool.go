@@ -100,9 +100,11 @@ func (s *Service) findOpenSpool(pipeline ident.PipelineID, stage string) *spool 
 	return nil
 }
 
+func computeHeldID(key string) uint64 { return xxhash.Sum64String(key) >> idShift }
+
 // ensureHeldSpool returns the spool that key identifies. It creates that, with the formatted cause, if it does not exist.
 func (s *Service) ensureHeldSpool(key string, target *spoolpb.Target, format string, arguments ...any) *spool {
-	id := xxhash.Sum64String(key) >> idShift
+	id := computeHeldID(key)
 	if s.spools[id] == nil {
 		s.addSpool(id, &spoolpb.State{FormatVersion: formatVersion, Target: target}).hold(fmt.Sprintf(format, arguments...))
 	}

@@ -34,7 +34,9 @@ type Definition struct {
 	// The revision since which the task has had its code.
 	CodeRevision uint64 `protobuf:"varint,4,opt,name=code_revision,json=codeRevision,proto3" json:"code_revision,omitempty"`
 	// The earlier code that may have to replay steps of this task.
-	RetiredCode   []*controlstatepb.StageCode `protobuf:"bytes,5,rep,name=retired_code,json=retiredCode,proto3" json:"retired_code,omitempty"`
+	RetiredCode []*controlstatepb.StageCode `protobuf:"bytes,5,rep,name=retired_code,json=retiredCode,proto3" json:"retired_code,omitempty"`
+	// The last generation of the control state in which the stage is known to have existed.
+	Generation    uint64 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -104,18 +106,28 @@ func (x *Definition) GetRetiredCode() []*controlstatepb.StageCode {
 	return nil
 }
 
+func (x *Definition) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 var File_furrow_nodetask_v1_nodetask_proto protoreflect.FileDescriptor
 
 const file_furrow_nodetask_v1_nodetask_proto_rawDesc = "" +
 	"\n" +
-	"!furrow/nodetask/v1/nodetask.proto\x12\x12furrow.nodetask.v1\x1a)furrow/controlstate/v1/controlstate.proto\x1a\x18furrow/v1/pipeline.proto\"\xeb\x01\n" +
+	"!furrow/nodetask/v1/nodetask.proto\x12\x12furrow.nodetask.v1\x1a)furrow/controlstate/v1/controlstate.proto\x1a\x18furrow/v1/pipeline.proto\"\x8b\x02\n" +
 	"\n" +
 	"Definition\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.furrow.v1.PipelineSpecR\x04spec\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12)\n" +
 	"\x10cluster_revision\x18\x03 \x01(\x04R\x0fclusterRevision\x12#\n" +
 	"\rcode_revision\x18\x04 \x01(\x04R\fcodeRevision\x12D\n" +
-	"\fretired_code\x18\x05 \x03(\v2!.furrow.controlstate.v1.StageCodeR\vretiredCodeBCZAfurrow.example/furrow/internal/node/dataplane/nodetask/nodetaskpbb\x06proto3"
+	"\fretired_code\x18\x05 \x03(\v2!.furrow.controlstate.v1.StageCodeR\vretiredCode\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x06 \x01(\x04R\n" +
+	"generationBCZAfurrow.example/furrow/internal/node/dataplane/nodetask/nodetaskpbb\x06proto3"
 
 var (
 	file_furrow_nodetask_v1_nodetask_proto_rawDescOnce sync.Once
