@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -70,14 +71,23 @@ func callWithRetries[Request, Response any](
 	return callSelectedNode(ctx, c, c.FindLiveNode, send, request, isRetryable)
 }
 
+// minRepeatedAttemptTime is how long a call that has already left a detached node stays on the next one. While a quorum forms
+// or dissolves, the nodes' reports alternate faster than a query of the whole cluster completes.
+const minRepeatedAttemptTime = 8 * time.Second
+
 // callSelectedNode calls selectNode before each attempt. It ends an attempt on a detached node if selectNode then returns
 // one with a quorum.
 func callSelectedNode[Request, Response any](
 	ctx context.Context, c *Client, selectNode func(context.Context) (string, error), send procedure[Request, Response], request *Request,
 	isRetryable func(error) bool,
 ) (*Response, error) {
+	var hasLeftNode atomic.Bool
 	leaveIfOtherIsConnected := func(e *exchange) {
+		if hasLeftNode.Load() && time.Since(e.startTime) < minRepeatedAttemptTime {
+			return
+		}
 		if other, err := selectNode(e.ctx); err == nil && other != e.endpoint.address && c.probeNode(e.ctx, other).isConnected {
+			hasLeftNode.Store(true)
 			e.cancel(errors.New("no contact with a majority of the voters"))
 		}
 	}

@@ -1,6 +1,8 @@
 package query_test
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -33,4 +35,29 @@ func TestQueryOfManyNodesGoesThroughDelegates(t *testing.T) {
 	require.Len(t, reports[unreachableNode].GetTasks(), 1)
 	require.Len(t, reports["node999"].GetTasks(), 1)
 	require.Less(t, len(peers), 80, "the nodes of the stopped delegate, and the silent ones")
+}
+
+func TestQueryOfManyNodesEndsSoonDuringAPartition(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		isReachable   func(index int) bool
+		expectedCount int
+	}{
+		"a third is reachable": {func(index int) bool { return index%3 == 0 }, 667},
+		"no delegate is":       {func(index int) bool { return index == 0 || index > 15 }, 1985},
+		"only the node itself": {func(index int) bool { return index == 0 }, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(2000)
+			for index, name := range c.names {
+				if !test.isReachable(index) {
+					c.Isolate(name)
+				}
+			}
+			var reports map[string]*querypb.Report
+			c.services["node0"].CollectReportsThrough(c.names[1:16], c.names, &querypb.Request{Pipeline: 2}, func(result map[string]*querypb.Report) { reports = result })
+			require.True(t, c.RunUntil(7*time.Second, func() bool { return reports != nil }))
+			require.Len(t, slices.Collect(maps.Keys(reports)), test.expectedCount)
+		})
+	}
 }

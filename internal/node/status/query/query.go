@@ -126,9 +126,14 @@ func (s *Service) sendRequest(request *pendingRequest, remainingAttempts int) {
 	envelope := &querypb.Envelope{RequestId: request.id, Body: &querypb.Envelope_Request{Request: request.collection.request}}
 	s.env.Network.Send(request.node, platform.ServiceQuery, platform.ClassUrgent, envelope)
 	computeTimeout := func() time.Duration {
-		return time.Duration(request.collection.timeoutFactor) * platform.ComputeTimeout(s.env.Network, request.node, attemptRoundTrips, minAttemptTimeout)
+		return time.Duration(request.collection.timeoutFactor) * s.computeAttemptTimeout(request.node)
 	}
 	request.timer = platform.RunAfterTimeout(s.env, computeTimeout, func() { s.sendRequest(request, remainingAttempts-1) })
+}
+
+// computeAttemptTimeout takes "" for a typical node.
+func (s *Service) computeAttemptTimeout(node string) time.Duration {
+	return platform.ComputeTimeout(s.env.Network, node, attemptRoundTrips, minAttemptTimeout)
 }
 
 func (s *Service) finishRequest(request *pendingRequest) {
