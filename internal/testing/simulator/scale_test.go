@@ -68,7 +68,7 @@ func BenchmarkMembershipTraffic(b *testing.B) {
 }
 
 // submitConcurrently keeps 16 submissions of pipelines with five tasks in progress on through, as a client 40 ms away would.
-func submitConcurrently(b *testing.B, cluster *simulator.Cluster, through *node.Node, pipelineCount int) {
+func submitConcurrently(b testing.TB, cluster *simulator.Cluster, through *node.Node, pipelineCount int) {
 	const format = `{name: p%d, stages: [{name: a, handler: identity}, {name: b, handler: identity, inputs: [a], parallelism: 2},
   {name: c, handler: identity, inputs: [b], config: {note: a setting as long as those of a usual pipeline}}, {name: d, handler: identity, inputs: [c]}]}`
 	world, startedCount, finishedCount := cluster.World, 0, 0

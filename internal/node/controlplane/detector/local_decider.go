@@ -29,8 +29,8 @@ type localDecider struct {
 	state  *controlstate.State
 	timing *timing
 	health *healthTable
-	// mayBeRecovering and learnFromSilence are those of the node's decider.
-	mayBeRecovering  func(current *investigation, now time.Duration) bool
+	// restart and learnFromSilence are those of the node's decider.
+	restart          *restartTracker
 	learnFromSilence func(current *investigation, now time.Duration, limits thresholds)
 
 	investigations []*investigation
@@ -43,7 +43,7 @@ type localDecider struct {
 func newLocalDecider(voter *decider) *localDecider {
 	d := &localDecider{
 		env: voter.env, state: voter.state, timing: voter.timing, health: voter.health,
-		mayBeRecovering: voter.mayBeRecovering, learnFromSilence: voter.learnFromSilence,
+		restart: voter.restart, learnFromSilence: voter.learnFromSilence,
 	}
 	d.alarm = platform.NewAlarm(d.env.Clock, d.advanceInvestigations)
 	return d
@@ -137,7 +137,7 @@ func (d *localDecider) advanceInvestigation(current *investigation, now time.Dur
 	}
 	hasProbed := current.firstProbeAt != 0 && now-current.firstProbeAt >= limits.responseTime+limits.jitterAllowance+limits.probeInterval
 	switch {
-	case d.mayBeRecovering(current, now):
+	case d.restart.mayBeRecovering(current, now):
 	case hasProbed && current.isConclusive(d.state, now) && current.supportsVerdict(now, limits) &&
 		current.getSilence(current.informedAt+limits.probeInterval) >= limits.timeout: // The prefetch of inputs may fill this node's downlink.
 		current.phase, current.closeAt = phaseDecided, now+limits.timeout

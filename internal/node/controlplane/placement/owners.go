@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"furrow.example/furrow/internal/base/rendezvous"
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 )
 
@@ -157,7 +158,9 @@ func (p *Planner) listLikelyReplicas(task *controlstate.Task) []string {
 
 // hasFleetRestarted takes the witnesses of task as a sample of the fleet.
 func (p *Planner) hasFleetRestarted(task *controlstate.Task) bool {
-	ended := slices.DeleteFunc(slices.Clone(task.Witnesses.Members), p.state.IsLive)
+	ended := slices.DeleteFunc(slices.Clone(task.Witnesses.Members), func(member ident.Member) bool {
+		return p.state.IsLive(member) && p.IsResponsive(member.Name)
+	})
 	return 2*len(ended) > len(task.Witnesses.Members)
 }
 

@@ -40,6 +40,7 @@ type Detector interface {
 	Health(name string) detector.Health
 	Watch(listener func(name string, health detector.Health))
 	IsVerdictImminent(name string) bool
+	IsAwaitingRejoin(name string) bool
 	WatchVerdicts(listener func(detector.Verdict))
 	WatchLocalVerdicts(listener func(name string))
 }

@@ -81,7 +81,7 @@ func (v *view) getCondition(name string) placement.Condition {
 	switch health := v.detector.Health(name); {
 	case health == detector.Failed, v.isVerdictImminent(name):
 		return placement.Failed
-	case health == detector.Suspected:
+	case health == detector.Suspected, v.detector.IsAwaitingRejoin(name):
 		return placement.Suspected
 	case v.history.isFlapping(name):
 		return placement.Flapping
