@@ -113,7 +113,7 @@ func (d *delegation) askMissingNodes() {
 			others = append(others, name)
 		}
 	}
-	missing := append(peers, others...)
+	missing := slices.Concat(peers, others)
 	d.service.CollectReports(missing[:min(len(missing), minDelegatedNodeCount)], d.request, func(direct map[string]*querypb.Report) {
 		maps.Copy(d.reports, direct)
 		d.done(d.reports)
