@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"furrow.example/furrow/internal/model/metadata"
 	"furrow.example/furrow/internal/server/api/wire"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
@@ -33,6 +34,9 @@ type Result struct {
 	ID      string
 	Key     string
 	Payload []byte
+	// EventTime is zero if the message has none.
+	EventTime time.Time
+	Headers   map[string]string
 	// Epoch is the epoch of the task instance that computed the result.
 	Epoch uint64
 	// IsProvisional marks the results of a LocalConsumer, which may be on one disk alone. They have no Partition, Sequence or Epoch.
@@ -172,6 +176,8 @@ func (c *Consumer) Receive(ctx context.Context) (Result, error) {
 		ID:         result.GetId(),
 		Key:        cmp.Or(result.GetKey(), string(result.GetBinaryKey())),
 		Payload:    result.GetPayload(),
+		EventTime:  metadata.DecodeTime(result.EventTimeUnixNs),
+		Headers:    result.GetHeaders(),
 		Epoch:      result.GetEpoch(),
 	}, nil
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"furrow.example/furrow/internal/model/metadata"
 	"furrow.example/furrow/internal/server/api/wire"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
@@ -102,7 +103,10 @@ func (l *LocalConsumer) Receive(ctx context.Context) (Result, error) {
 	}
 	next := l.buffered[0]
 	l.buffered = l.buffered[1:]
-	return Result{Stage: l.consumer.GetStage(), ID: next.GetId(), Key: cmp.Or(next.GetKey(), string(next.GetBinaryKey())), Payload: next.GetPayload(), IsProvisional: true}, nil
+	return Result{
+		Stage: l.consumer.GetStage(), ID: next.GetId(), Key: cmp.Or(next.GetKey(), string(next.GetBinaryKey())), Payload: next.GetPayload(), IsProvisional: true,
+		EventTime: metadata.DecodeTime(next.EventTimeUnixNs), Headers: next.GetHeaders(),
+	}, nil
 }
 
 // Acknowledge marks result and all earlier ones as processed. Call it in the order of the results.

@@ -217,7 +217,7 @@ func (q *partitionProducer) waitForBatch(ctx context.Context, attempt *streamAtt
 		if batchBytes += message.getSize(); batchBytes > maxBatchBytes && index > 0 || !q.isWithinWindow(message) || q.wouldLeaveGap(sentSequence+uint64(index)) {
 			break
 		}
-		request.Messages = append(request.Messages, &furrowv1.Message{Key: message.Key, Payload: message.Payload})
+		request.Messages = append(request.Messages, message.encode(message.Payload))
 	}
 	return request
 }

@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"io"
 	"time"
 
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/metadata"
 	"furrow.example/furrow/internal/model/producerhash"
 	"furrow.example/furrow/internal/server/api/wire"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -50,13 +52,17 @@ func (m Message) copyPayload(hash io.Writer) error {
 	return nil
 }
 
+func (m Message) validate() error {
+	return cmp.Or(wire.ValidateMessage(m.Key, m.measurePayload()), metadata.Validate(m.EventTime, m.Headers))
+}
+
 // prepareMessage validates message. It reads a small payload from its Reader, and returns the name of a large one.
 func prepareMessage(message *Message) (staged *furrowv1.StagedPayload, err error) {
 	size := message.measurePayload()
 	if message.Reader != nil && len(message.Payload) > 0 {
 		return nil, errcode.New(errcode.InvalidArgument, "the message has both Payload and Reader")
 	}
-	if err := wire.ValidateMessage(message.Key, size); err != nil {
+	if err := message.validate(); err != nil {
 		return nil, err
 	}
 	if size <= maxUnstagedBytes {
@@ -119,7 +125,7 @@ func (q *partitionProducer) fillLargeRequest(request *furrowv1.PublishStreamRequ
 	switch offset := u.offset; {
 	case !u.isSupported:
 		if err = wire.ValidateInlineSize(size); err == nil {
-			request.Messages = []*furrowv1.Message{{Key: message.Key}}
+			request.Messages = []*furrowv1.Message{message.encode(nil)}
 			request.Messages[0].Payload, err = readPayload(0, size)
 		}
 	case u.sequence != sequence:
@@ -131,7 +137,8 @@ func (q *partitionProducer) fillLargeRequest(request *furrowv1.PublishStreamRequ
 		request.Range = &furrowv1.PayloadRange{Sequence: sequence, Payload: message.staged, Offset: uint32(offset)}
 		request.Range.Data, err = readPayload(offset, u.offset)
 	default:
-		request.Messages = []*furrowv1.Message{{Key: message.Key, Staged: message.staged}}
+		request.Messages = []*furrowv1.Message{message.encode(nil)}
+		request.Messages[0].Staged = message.staged
 	}
 	return err
 }

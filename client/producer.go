@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/metadata"
+	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/server/api/wire"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 	"furrow.example/furrow/task"
@@ -35,9 +37,27 @@ type Message struct {
 	// Reader, if not nil, replaces Payload, so that a large one need not be in memory. It is read several times, and must yield
 	// the same bytes until the message is stored.
 	Reader *io.SectionReader
+	// EventTime, if not zero, is when the message's event occurred. A repetition may have another one, and other Headers.
+	EventTime time.Time
+	// Headers holds at most task.MaxHeaderBytes of UTF-8. The caller must not modify it afterwards.
+	Headers map[string]string
+
+	// publishTime is zero unless a stage of the pipeline has a ttl.
+	publishTime time.Time
 }
 
-func (m Message) getSize() int { return len(m.Key) + m.countPayloadBytes() + messageOverheadBytes }
+// encode returns m with payload in place of its own.
+func (m Message) encode(payload []byte) *furrowv1.Message {
+	encoded := &furrowv1.Message{Key: m.Key, Payload: payload, EventTimeUnixNs: metadata.EncodeTime(m.EventTime), Headers: m.Headers}
+	if !m.publishTime.IsZero() {
+		encoded.AgeMs = uint64(time.Since(m.publishTime).Milliseconds())
+	}
+	return encoded
+}
+
+func (m Message) getSize() int {
+	return len(m.Key) + m.countPayloadBytes() + metadata.MeasureHeaders(m.Headers) + messageOverheadBytes
+}
 
 // ProducerConfig configures a Producer.
 type ProducerConfig struct {
@@ -71,6 +91,7 @@ type Producer struct {
 	pipelineID  uint64
 	groupIndex  *uint32
 	isAnonymous bool
+	hasTTL      bool
 	partitions  []*partitionProducer
 
 	lifetime context.Context
@@ -118,7 +139,7 @@ func (c *Client) NewProducer(ctx context.Context, config ProducerConfig) (*Produ
 	if err := wire.ValidateName("producer", p.config.Name); err != nil {
 		return nil, err
 	}
-	p.groupIndex = new(uint32(groupIndex))
+	p.groupIndex, p.hasTTL = new(uint32(groupIndex)), spec.FindMaxTTL(pipeline.GetSpec()) > 0
 	for partition := range source.GetParallelism() {
 		reference := &furrowv1.TaskReference{PipelineId: pipeline.GetId(), Stage: source.GetStage(), Partition: partition, GroupIndex: p.groupIndex}
 		p.partitions = append(p.partitions, &partitionProducer{producer: p, task: reference, runID: wire.FirstRunID})
@@ -162,6 +183,9 @@ func (p *Producer) startRun(ctx context.Context) error {
 // on three nodes. The calls for one partition are in order. done must not block or call the Producer.
 // A repeated message is verified only with the last stored one of its partition, so do not wait for done while IsRepeating.
 func (p *Producer) Publish(ctx context.Context, message Message, done func(error)) error {
+	if p.hasTTL {
+		message.publishTime = time.Now()
+	}
 	staged, err := prepareMessage(&message)
 	if err != nil {
 		return err

@@ -97,7 +97,7 @@ func (p *SpoolProducer) Enqueue(ctx context.Context, message Message) error {
 
 func (p *SpoolProducer) checkMessages(messages ...Message) error {
 	for _, message := range messages {
-		if err := wire.ValidateMessage(message.Key, message.measurePayload()); err != nil {
+		if err := message.validate(); err != nil {
 			return err
 		}
 	}
@@ -119,7 +119,7 @@ func (p *SpoolProducer) addMessage(ctx context.Context, message Message) error {
 		}
 		return nil
 	}
-	added := &furrowv1.Message{Key: message.Key}
+	added := message.encode(nil)
 	if size := message.countPayloadBytes(); size <= task.MaxInlineBytes {
 		added.Payload, err = message.readPayload(0, size)
 	} else if err = p.sendPending(ctx); err == nil {

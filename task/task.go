@@ -20,6 +20,8 @@ const (
 	MaxInlineBytes = 16 << 20
 	// MaxKeyBytes is the largest key of a message.
 	MaxKeyBytes = 4 << 10
+	// MaxHeaderBytes is the largest total size of the names and values of a message's headers, counting 8 more bytes for each.
+	MaxHeaderBytes = 8 << 10
 	// MaxStepBytes is the largest total size of the keys, payloads, recorded values, written entries and timer names of one step.
 	// It is 128 MiB until every node has protocol version 4.
 	MaxStepBytes = MaxMessageBytes + MaxInlineBytes
@@ -46,6 +48,22 @@ type Message struct {
 	Stage string
 	// Timer is the name of the timer that expired. It is empty for all other messages.
 	Timer string
+	// EventTime is when the message's event occurred, in UTC. It is zero if the message has none.
+	EventTime time.Time
+	// Headers must not be modified.
+	Headers map[string]string
+}
+
+// Output is an emitted message.
+type Output struct {
+	// Stage is the reading stage that receives the message, or "" for all of them.
+	Stage   string
+	Key     string
+	Payload []byte
+	// EventTime, unless it is zero, replaces that of the step's input. It must be in the years 1824 to 2115.
+	EventTime time.Time
+	// Headers, unless it is nil, replaces those of the step's input.
+	Headers map[string]string
 }
 
 // Context is a task's access to the runtime. It is valid until Process returns. The effects of one call of Process
@@ -55,6 +73,8 @@ type Context interface {
 	Emit(key string, payload []byte)
 	// EmitTo sends a copy of payload to one of the stages that read this one.
 	EmitTo(stage, key string, payload []byte)
+	// EmitMessage sends a copy of output. Emit and EmitTo pass on the event time and the headers of the step's input.
+	EmitMessage(output Output)
 	// SetTimer sets or replaces a durable timer. After delay, Process receives a Message with that Timer.
 	// The time during which the task has no owner does not count.
 	SetTimer(name string, delay time.Duration)

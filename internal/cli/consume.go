@@ -75,7 +75,7 @@ type resultPrinter struct {
 	stallStart time.Time
 }
 
-// resultRecord is the JSON form of a result. It has exactly one of the key fields, and one of the last three fields.
+// resultRecord is the JSON form of a result. It has exactly one of the key fields, and one of the payload fields and Path.
 type resultRecord struct {
 	Stage         string  `json:"stage"`
 	Generation    int     `json:"generation,omitempty"`
@@ -89,7 +89,9 @@ type resultRecord struct {
 	PayloadBase64 []byte  `json:"payload_base64,omitempty"`
 	Path          string  `json:"path,omitempty"`
 
-	IsProvisional bool `json:"provisional,omitempty"`
+	EventTime     time.Time         `json:"event_time,omitzero"`
+	Headers       map[string]string `json:"headers,omitempty"`
+	IsProvisional bool              `json:"provisional,omitempty"`
 }
 
 func newConsumeCommand(connector *connector) *cobra.Command {
@@ -240,7 +242,7 @@ func (p *resultPrinter) printResult(result client.Result) (err error) {
 	line := result.Payload
 	record := resultRecord{
 		Stage: result.Stage, Generation: result.Generation, Partition: result.Partition, Sequence: result.Sequence, ID: result.ID, Epoch: result.Epoch,
-		IsProvisional: result.IsProvisional,
+		IsProvisional: result.IsProvisional, EventTime: result.EventTime, Headers: result.Headers,
 	}
 	switch {
 	case p.outputDirectory != "":

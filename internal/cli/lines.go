@@ -24,6 +24,7 @@ type lineFormat struct {
 	keySeparator string
 	// isBinary keeps byte order marks and carriage returns.
 	isBinary bool
+	metadataFlags
 }
 
 // readMessages passes the message of each line of input to handleMessage as soon as it arrives.
@@ -46,6 +47,9 @@ func (f lineFormat) readMessages(input io.Reader, handleMessage func(client.Mess
 			continue
 		}
 		message, err := f.parseLine(bytes.Clone(scanner.Bytes()))
+		if err == nil {
+			err = f.addMetadata(&message)
+		}
 		if err != nil {
 			return fmt.Errorf("line %d: %w", lineNumber, err)
 		}

@@ -235,6 +235,7 @@ func showPipelineStatus(ctx context.Context, in *invocation) error {
 			}
 		})
 		printPerNodeStages(in.Command, status.GetPerNodeStages())
+		printExpiredCounts(in.Command, status)
 		printHealth(in.Command, status.GetName(), status.GetHealth())
 	})
 }

@@ -77,6 +77,7 @@ func newPublishCommand(connector *connector) *cobra.Command {
 		return nil
 	})
 	flags.BoolVar(&p.isKeyFileName, "key-from-name", false, "use the name of each --file, without its directory, as the key")
+	p.addFlags(command)
 	command.MarkFlagsMutuallyExclusive("file", "key-separator")
 	command.MarkFlagsMutuallyExclusive("key", "key-from-name")
 	return command

@@ -31,5 +31,8 @@ func (p *publisher) readFileMessage(path string) (message client.Message, err er
 	default:
 		message.Reader = io.NewSectionReader(reopenedFile(path), 0, info.Size())
 	}
+	if err == nil {
+		err = p.addMetadata(&message)
+	}
 	return message, err
 }

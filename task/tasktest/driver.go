@@ -14,8 +14,8 @@ import (
 	"furrow.example/furrow/task"
 )
 
-// Output is an emitted message, with the fields Stage, Key and Payload.
-type Output = executor.Output
+// Output is an emitted message, with the event time and the headers that it inherits.
+type Output = task.Output
 
 // Driver calls one instance of a task as a node would, with a virtual clock and repeatable random numbers.
 type Driver struct {
@@ -136,7 +136,9 @@ func (d *Driver) runStep(message task.Message, outputs []Output) ([]Output, erro
 		commitToken = result.CommitToken
 		step.IsReplay, step.Records = true, result.Records
 		d.loggedSteps, d.loggedKeys = append(d.loggedSteps, step), append(d.loggedKeys, listKeys(result.Outputs))
-		outputs = append(outputs, result.Outputs...)
+		for _, output := range result.Outputs {
+			outputs = append(outputs, executor.InheritMetadata(output, message))
+		}
 		d.entries.ApplyWrites(message.Key, result.Writes...)
 		for _, timer := range result.Timers {
 			id := timerID{name: timer.Name}

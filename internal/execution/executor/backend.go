@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -9,6 +10,7 @@ import (
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/metadata"
 	"furrow.example/furrow/internal/model/spec"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 	"furrow.example/furrow/task"
@@ -70,6 +72,11 @@ func checkResult(step Step, result Result) error {
 			return newSizeError("emitted payload", len(output.Payload), maxPayloadBytes)
 		case len(output.Key) > task.MaxKeyBytes:
 			return newSizeError("emitted key", len(output.Key), task.MaxKeyBytes)
+		case step.HasProtocol3Limits && HasOwnMetadata(output):
+			return errors.New("emit: an event time and headers need protocol version 4 on every node")
+		}
+		if err := metadata.Validate(output.EventTime, output.Headers); err != nil {
+			return fmt.Errorf("emit: %w", err)
 		}
 	}
 	for _, record := range result.Records {
@@ -105,6 +112,20 @@ func checkResult(step Step, result Result) error {
 		return newSizeError("step", size, maxStepBytes)
 	}
 	return nil
+}
+
+// HasOwnMetadata reports whether output replaces the event time or the headers of its step's input.
+func HasOwnMetadata(output Output) bool { return !output.EventTime.IsZero() || output.Headers != nil }
+
+// InheritMetadata returns output with the event time and the headers with which it is sent.
+func InheritMetadata(output Output, input task.Message) Output {
+	if output.EventTime.IsZero() {
+		output.EventTime = input.EventTime
+	}
+	if output.Headers == nil {
+		output.Headers = input.Headers
+	}
+	return output
 }
 
 // NewEffectCountError returns the error of a step whose count of effects exceeds task.MaxStepEffects.
@@ -150,7 +171,7 @@ func measureResult(step Step, result Result) (size int64) {
 		size = int64(len(step.Message.Key)) * int64(len(result.Writes)+len(result.Timers))
 	}
 	for _, output := range result.Outputs {
-		size += int64(len(output.Key) + len(output.Payload))
+		size += int64(len(output.Key) + len(output.Payload) + metadata.MeasureHeaders(InheritMetadata(output, step.Message).Headers))
 	}
 	for _, record := range result.Records {
 		size += int64(len(record.Value) + len(record.Error))

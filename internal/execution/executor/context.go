@@ -5,12 +5,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"furrow.example/furrow/internal/base/redact"
+	"furrow.example/furrow/internal/model/metadata"
 	"furrow.example/furrow/task"
 )
 
@@ -68,11 +70,16 @@ func (c *stepContext) getError() error {
 func (c *stepContext) Emit(key string, payload []byte) { c.EmitTo("", key, payload) }
 
 func (c *stepContext) EmitTo(stage, key string, payload []byte) {
+	c.EmitMessage(Output{Stage: stage, Key: key, Payload: payload})
+}
+
+func (c *stepContext) EmitMessage(output Output) {
 	// The input payload is immutable, so passing it on needs no copy.
-	if input := c.step.Message.Payload; len(payload) == 0 || len(input) == 0 || &payload[0] != &input[0] {
-		payload = bytes.Clone(payload)
+	if payload, input := output.Payload, c.step.Message.Payload; len(payload) == 0 || len(input) == 0 || &payload[0] != &input[0] {
+		output.Payload = bytes.Clone(payload)
 	}
-	appendEffect(c, &c.result.Outputs, len(key)+len(payload), Output{Stage: stage, Key: key, Payload: payload})
+	output.Headers = maps.Clone(output.Headers)
+	appendEffect(c, &c.result.Outputs, len(output.Key)+len(output.Payload)+metadata.MeasureHeaders(output.Headers), output)
 }
 
 func (c *stepContext) SetTimer(name string, delay time.Duration) {

@@ -149,12 +149,7 @@ func (r Result) RepeatsTimer(name string) bool {
 }
 
 // Output is an emitted message. The executor has checked its size and its stage.
-type Output struct {
-	// Stage is the reading stage that receives the message, or "" for all of them.
-	Stage   string
-	Key     string
-	Payload []byte
-}
+type Output = task.Output
 
 // TimerChange sets or cancels a timer.
 type TimerChange struct {

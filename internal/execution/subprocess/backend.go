@@ -267,7 +267,7 @@ func (b *backend) readResult(step *executor.Step) (executor.Result, error) {
 	if endsBatch && step.Budget == nil {
 		return executor.Result{}, fmt.Errorf("%w: the task has ended a batch that has no limit", errProtocol)
 	}
-	result, err := decodeResult(d, b.traits.IsKeyed)
+	result, err := decodeResult(d, b.traits.IsKeyed, flags&flagHasMetadata != 0)
 	if result.EndsBatch = endsBatch; flags&flagHasCallbacks != 0 {
 		result.CommitToken = b.stepCount
 	}

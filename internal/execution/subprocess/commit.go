@@ -18,6 +18,7 @@ const (
 
 	flagEndsBatch    = 1
 	flagHasCallbacks = 2
+	flagHasMetadata  = 4
 
 	// maxRetryTextBytes keeps a retry below maxReplyBytes.
 	maxRetryTextBytes = 8 << 10

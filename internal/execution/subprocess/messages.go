@@ -2,8 +2,6 @@ package subprocess
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	"furrow.example/furrow/internal/execution/executor"
@@ -16,11 +14,7 @@ func encodeStart(config task.Config) (body encoder) {
 	body.writeString(config.Stage)
 	body.writeUint32(config.Partition)
 	body.writeUint32(config.Parallelism)
-	body.writeUint32(len(config.Settings))
-	for _, name := range slices.Sorted(maps.Keys(config.Settings)) {
-		body.writeString(name)
-		body.writeString(config.Settings[name])
-	}
+	body.writeTextMap(config.Settings)
 	return body
 }
 
@@ -31,10 +25,7 @@ func decodeStart(body []byte) (task.Config, error) {
 	}
 	config := task.Config{
 		Pipeline: d.readString(), Stage: d.readString(),
-		Partition: int(d.readUint32()), Parallelism: int(d.readUint32()), Settings: map[string]string{},
-	}
-	for _, pair := range readList(d, func() [2]string { return [2]string{d.readString(), d.readString()} }) {
-		config.Settings[pair[0]] = pair[1]
+		Partition: int(d.readUint32()), Parallelism: int(d.readUint32()), Settings: d.readTextPairs(d.readUint32()),
 	}
 	return config, d.checkEnd()
 }
@@ -102,8 +93,7 @@ func encodeSteps(version uint64, steps []executor.Step) (body encoder) {
 		body.writeUint64(uint64(step.Time.UnixNano()))
 		body.writeUint64(step.Seed)
 		body.writeUint64(step.Epoch)
-		body.writeBool(step.IsReplay)
-		body.writeRecords(step.Records)
+		body.writeStepEnd(version, step)
 	}
 	return body
 }
@@ -115,21 +105,25 @@ func decodeSteps(version int, body []byte) ([]executor.Step, error) {
 		budget = executor.StartBudget(executor.BatchLimit{Duration: time.Duration(d.readUint64()), ByteCount: int64(d.readUint64())}, time.Now)
 	}
 	steps := readList(d, func() executor.Step {
-		return executor.Step{
+		step := executor.Step{
 			Message: task.Message{ID: d.readString(), Key: d.readString(), Payload: d.readBytes(), Stage: d.readString(), Timer: d.readString()},
-			Time:    time.Unix(0, int64(d.readUint64())).UTC(),
-			Seed:    d.readUint64(), Epoch: d.readUint64(), IsReplay: d.readBool(), Records: d.readRecords(), Budget: budget,
+			Time:    d.readTime(),
+			Seed:    d.readUint64(), Epoch: d.readUint64(), Budget: budget,
 		}
+		d.readStepEnd(&step)
+		return step
 	})
 	return steps, d.checkEnd()
 }
 
-func (e *encoder) writeResult(result executor.Result, isKeyed bool) {
+func (e *encoder) writeResult(result executor.Result, isKeyed, hasMetadata bool) {
 	e.writeUint32(len(result.Outputs))
 	for _, output := range result.Outputs {
 		e.writeString(output.Stage)
 		e.writeString(output.Key)
-		e.writeBytes(output.Payload)
+		if e.writeBytes(output.Payload); hasMetadata {
+			e.writeMetadata(output.EventTime, output.Headers)
+		}
 	}
 	e.writeUint32(len(result.Timers))
 	for _, timer := range result.Timers {
@@ -147,10 +141,14 @@ func (e *encoder) writeResult(result executor.Result, isKeyed bool) {
 	}
 }
 
-func decodeResult(d *decoder, isKeyed bool) (executor.Result, error) {
+func decodeResult(d *decoder, isKeyed, hasMetadata bool) (executor.Result, error) {
 	result := executor.Result{
 		Outputs: readList(d, func() executor.Output {
-			return executor.Output{Stage: d.readString(), Key: d.readString(), Payload: d.readBytes()}
+			output := executor.Output{Stage: d.readString(), Key: d.readString(), Payload: d.readBytes()}
+			if hasMetadata {
+				output.EventTime, output.Headers = d.readMetadata()
+			}
+			return output
 		}),
 		Timers: readList(d, func() executor.TimerChange {
 			return executor.TimerChange{Name: d.readString(), Delay: max(0, time.Duration(d.readUint64())), IsCanceled: d.readBool()}

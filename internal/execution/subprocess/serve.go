@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"furrow.example/furrow/internal/execution/executor"
+	"furrow.example/furrow/internal/model/metadata"
 	"furrow.example/furrow/task"
 )
 
@@ -114,12 +115,23 @@ func (s *server) sendResult(reply *encoder, result executor.Result) error {
 	if result.CommitToken != 0 {
 		flags |= flagHasCallbacks
 	}
-	if s.version >= limitVersion {
-		*reply = append(*reply, flags)
-	} else if result.CommitToken != 0 {
-		return s.newCallbackVersionError()
+	for _, output := range result.Outputs {
+		if executor.HasOwnMetadata(output) {
+			flags |= flagHasMetadata
+			if err := metadata.Validate(output.EventTime, nil); err != nil { // Its nanoseconds could overflow.
+				return fmt.Errorf("emit: %w", err)
+			}
+		}
 	}
-	reply.writeResult(result, s.isKeyed)
+	switch {
+	case s.version >= limitVersion:
+		*reply = append(*reply, flags)
+	case result.CommitToken != 0:
+		return s.newCallbackVersionError()
+	case flags&flagHasMetadata != 0:
+		return fmt.Errorf("an event time and headers need subprocess protocol %d: upgrade the node", limitVersion)
+	}
+	reply.writeResult(result, s.isKeyed, flags&flagHasMetadata != 0)
 	return writeFrame(s.socket, frameResult, *reply)
 }
 

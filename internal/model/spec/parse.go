@@ -72,6 +72,7 @@ func Parse(source []byte) (*File, error) {
 var stageKeys = []string{
 	"name", "inputs", "handler", "command", "artifact", "artifacts", "parallelism", "constraints", "resources", "standby", "config",
 	"checkpoint", "max_attempts", "retry_delay", "on_failure", "timeout", "replays_revision", "placement", "secrets", "source", "sink",
+	"ttl",
 }
 
 func (f *File) addStage(stage fields) {
@@ -91,6 +92,7 @@ func (f *File) addStage(stage fields) {
 		RetryDelayMs:        parseField(stage, "retry_delay", "a duration of at least 1ms, such as 5s", parseMilliseconds),
 		DeadLetter:          parseChoice(stage, "on_failure", "stop", "dead_letter"),
 		TimeoutMs:           parseField(stage, "timeout", "a duration of at least 1ms, such as 30s", parseMilliseconds),
+		TtlMs:               parseField(stage, "ttl", "a duration of at least 1ms, such as 2s", parseMilliseconds),
 		ReplaysRevision:     uint64(parseField(stage, "replays_revision", "a revision of the pipeline", parseCount)),
 	}
 	f.Pipeline.Stages = append(f.Pipeline.Stages, parsed)

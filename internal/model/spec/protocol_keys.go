@@ -13,6 +13,8 @@ func FindProtocol4Key(stage *furrowv1.StageSpec) string {
 		return "source"
 	case stage.GetSink() != nil:
 		return "sink"
+	case stage.GetTtlMs() != 0:
+		return "ttl"
 	case IsPerNode(stage):
 		return "placement"
 	case len(stage.GetConstraintLists()) > 0:

@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/metadata"
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/dataplane/spool"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -48,6 +49,8 @@ func (s *server) FetchLocal(ctx context.Context, request *connect.Request[furrow
 	response := &furrowv1.FetchLocalResponse{PipelineId: uint64(consumer.PipelineID), Stage: consumer.Stage}
 	for _, result := range results {
 		encoded := &furrowv1.LocalResult{Id: result.ID, Key: result.Key, Payload: result.Payload, IsProvisional: true}
+		eventTime, headers := metadata.Decode(result.Metadata)
+		encoded.EventTimeUnixNs, encoded.Headers = metadata.EncodeTime(eventTime), headers
 		if !utf8.ValidString(result.Key) {
 			encoded.Key, encoded.BinaryKey = "", []byte(result.Key)
 		}

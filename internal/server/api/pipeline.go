@@ -138,7 +138,7 @@ func (s *server) GetPipeline(
 		response.Spec = &furrowv1.PipelineSpec{Name: pipeline.Spec.GetName(), Priority: pipeline.Spec.GetPriority()}
 		for _, stage := range spec.GetDefinition(pipeline.Spec).GetStages() {
 			response.Spec.Stages = append(response.Spec.Stages,
-				&furrowv1.StageSpec{Name: stage.GetName(), Inputs: stage.GetInputs(), Parallelism: stage.GetParallelism()})
+				&furrowv1.StageSpec{Name: stage.GetName(), Inputs: stage.GetInputs(), Parallelism: stage.GetParallelism(), TtlMs: stage.GetTtlMs()})
 		}
 	}
 	return connect.NewResponse(response), nil

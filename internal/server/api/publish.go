@@ -11,6 +11,7 @@ import (
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/metadata"
 	"furrow.example/furrow/internal/model/producerhash"
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
@@ -184,6 +185,12 @@ func decodeMessages(firstSequence uint64, encoded []*furrowv1.Message) ([]gatewa
 			return nil, errcode.New(errcode.InvalidArgument, "a staged message needs a size, no payload, and a request of its own")
 		}
 		messages[index] = gateway.Message{Key: message.GetKey(), Payload: message.GetPayload(), Staged: staged}
+		eventTime := metadata.DecodeTime(message.EventTimeUnixNs)
+		if err := metadata.Validate(eventTime, message.GetHeaders()); err != nil {
+			return nil, err
+		}
+		messages[index].Metadata = metadata.Encode(eventTime, message.GetHeaders())
+		messages[index].AgeMilliseconds = min(message.GetAgeMs(), uint64(2*spec.MaxTTL.Milliseconds()))
 	}
 	return messages, nil
 }

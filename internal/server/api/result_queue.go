@@ -7,6 +7,7 @@ import (
 	"unicode/utf8"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/metadata"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
 	"furrow.example/furrow/internal/platform/eventloop"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -209,6 +210,8 @@ func (q *resultQueue) hasEnded() bool {
 func encodeResult(result gateway.Result) *furrowv1.Result {
 	encoded := &furrowv1.Result{Sequence: result.Sequence, Id: result.ID, Key: result.Key, Payload: result.Payload, Epoch: result.Epoch}
 	encoded.PayloadBytes, encoded.PayloadOffset = result.PayloadBytes, result.PayloadOffset
+	eventTime, headers := metadata.Decode(result.Metadata)
+	encoded.EventTimeUnixNs, encoded.Headers = metadata.EncodeTime(eventTime), headers
 	if !utf8.ValidString(result.Key) {
 		encoded.Key, encoded.BinaryKey = "", []byte(result.Key)
 	}

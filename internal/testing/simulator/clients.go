@@ -93,8 +93,13 @@ func (c *Cluster) NewProducer(task ident.TaskID, name string) *Producer {
 
 // Publish queues one message.
 func (p *Producer) Publish(key string, payload []byte) {
-	p.hashes = append(p.hashes, producerhash.Extend(p.hashes[len(p.messages)], key, payload))
-	p.messages = append(p.messages, gateway.Message{Key: key, Payload: payload})
+	p.PublishMessage(gateway.Message{Key: key, Payload: payload})
+}
+
+// PublishMessage is Publish for a message with further fields.
+func (p *Producer) PublishMessage(message gateway.Message) {
+	p.hashes = append(p.hashes, producerhash.Extend(p.hashes[len(p.messages)], message.Key, message.Payload))
+	p.messages = append(p.messages, message)
 	if p.isAttached() {
 		p.sendMessages()
 	}

@@ -51,7 +51,12 @@ func (c *Cluster) NewSpoolProducer(host string, pipeline *controlstate.Pipeline)
 
 // Spool queues one message.
 func (p *SpoolProducer) Spool(key string, payload []byte) {
-	p.queued = append(p.queued, gateway.Message{Key: key, Payload: payload})
+	p.SpoolMessage(gateway.Message{Key: key, Payload: payload})
+}
+
+// SpoolMessage is Spool for a message with further fields.
+func (p *SpoolProducer) SpoolMessage(message gateway.Message) {
+	p.queued = append(p.queued, message)
 	p.sendRequest()
 }
 
@@ -118,7 +123,7 @@ func (p *SpoolProducer) appendMessages(service *spool.Service, done func(spool.P
 		service.StageRange(whole, message.Key, added, func(int, error) {})
 		added.Offset += len(added.Data)
 	}
-	staged.Messages = []gateway.Message{{Key: message.Key, Staged: added.StagedPayload}}
+	staged.Messages = []gateway.Message{{Key: message.Key, Metadata: message.Metadata, Staged: added.StagedPayload}}
 	service.Append(staged, func(position spool.Position, err error) {
 		if errors.Is(err, gateway.ErrLacksPayload) {
 			service.Append(whole, done)

@@ -30,7 +30,13 @@ type Message struct {
 	Payload []byte `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
 	// Replaces payload by one whose ranges were sent before. The message needs a producer, and a request of its own. That fails
 	// with CONFLICT if the task or spool lacks a range; ask for the offset again, and continue there.
-	Staged        *StagedPayload `protobuf:"bytes,3,opt,name=staged,proto3" json:"staged,omitempty"`
+	Staged *StagedPayload `protobuf:"bytes,3,opt,name=staged,proto3" json:"staged,omitempty"`
+	// When the event occurred, from 1824 to 2115. Both fields require protocol version 4, and neither is part of a producer's hash.
+	EventTimeUnixNs *int64 `protobuf:"varint,4,opt,name=event_time_unix_ns,json=eventTimeUnixNs,proto3,oneof" json:"event_time_unix_ns,omitempty"`
+	// At most 8 KiB, counting 8 bytes for each header.
+	Headers map[string]string `protobuf:"bytes,5,rep,name=headers,proto3" json:"headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// How long the client has held the message. It counts toward the ttl of stages.
+	AgeMs         uint64 `protobuf:"varint,6,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -84,6 +90,27 @@ func (x *Message) GetStaged() *StagedPayload {
 		return x.Staged
 	}
 	return nil
+}
+
+func (x *Message) GetEventTimeUnixNs() int64 {
+	if x != nil && x.EventTimeUnixNs != nil {
+		return *x.EventTimeUnixNs
+	}
+	return 0
+}
+
+func (x *Message) GetHeaders() map[string]string {
+	if x != nil {
+		return x.Headers
+	}
+	return nil
+}
+
+func (x *Message) GetAgeMs() uint64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
 }
 
 // StagedPayload names a payload that is sent in ranges.
@@ -375,10 +402,12 @@ type Result struct {
 	// Replaces key if the task emitted a key that is not valid UTF-8.
 	BinaryKey []byte `protobuf:"bytes,8,opt,name=binary_key,json=binaryKey,proto3" json:"binary_key,omitempty"`
 	// Only with accepts_ranges. If not zero, the size of the whole payload, of which payload is the range at payload_offset.
-	PayloadBytes  uint32 `protobuf:"varint,9,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
-	PayloadOffset uint32 `protobuf:"varint,10,opt,name=payload_offset,json=payloadOffset,proto3" json:"payload_offset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PayloadBytes    uint32            `protobuf:"varint,9,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
+	PayloadOffset   uint32            `protobuf:"varint,10,opt,name=payload_offset,json=payloadOffset,proto3" json:"payload_offset,omitempty"`
+	EventTimeUnixNs *int64            `protobuf:"varint,11,opt,name=event_time_unix_ns,json=eventTimeUnixNs,proto3,oneof" json:"event_time_unix_ns,omitempty"`
+	Headers         map[string]string `protobuf:"bytes,12,rep,name=headers,proto3" json:"headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -479,6 +508,20 @@ func (x *Result) GetPayloadOffset() uint32 {
 		return x.PayloadOffset
 	}
 	return 0
+}
+
+func (x *Result) GetEventTimeUnixNs() int64 {
+	if x != nil && x.EventTimeUnixNs != nil {
+		return *x.EventTimeUnixNs
+	}
+	return 0
+}
+
+func (x *Result) GetHeaders() map[string]string {
+	if x != nil {
+		return x.Headers
+	}
+	return nil
 }
 
 type PublishRequest struct {
@@ -2308,11 +2351,18 @@ var File_furrow_v1_message_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfurrow/v1/message_api.proto\x12\tfurrow.v1\x1a\x1efurrow/v1/consumer_scope.proto\x1a\x18furrow/v1/pipeline.proto\"g\n" +
+	"\x1bfurrow/v1/message_api.proto\x12\tfurrow.v1\x1a\x1efurrow/v1/consumer_scope.proto\x1a\x18furrow/v1/pipeline.proto\"\xbe\x02\n" +
 	"\aMessage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x120\n" +
-	"\x06staged\x18\x03 \x01(\v2\x18.furrow.v1.StagedPayloadR\x06staged\"?\n" +
+	"\x06staged\x18\x03 \x01(\v2\x18.furrow.v1.StagedPayloadR\x06staged\x120\n" +
+	"\x12event_time_unix_ns\x18\x04 \x01(\x03H\x00R\x0feventTimeUnixNs\x88\x01\x01\x129\n" +
+	"\aheaders\x18\x05 \x03(\v2\x1f.furrow.v1.Message.HeadersEntryR\aheaders\x12\x15\n" +
+	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\x1a:\n" +
+	"\fHeadersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x15\n" +
+	"\x13_event_time_unix_ns\"?\n" +
 	"\rStagedPayload\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\aR\bchecksum\"\x8a\x01\n" +
@@ -2334,7 +2384,7 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\rprevious_hash\x18\b \x01(\x06R\fpreviousHashB\x0e\n" +
 	"\f_group_index\"9\n" +
 	"\x14StagePayloadResponse\x12!\n" +
-	"\fstaged_bytes\x18\x01 \x01(\rR\vstagedBytes\"\x95\x02\n" +
+	"\fstaged_bytes\x18\x01 \x01(\rR\vstagedBytes\"\xd4\x03\n" +
 	"\x06Result\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x1a\n" +
@@ -2347,7 +2397,13 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"binary_key\x18\b \x01(\fR\tbinaryKey\x12#\n" +
 	"\rpayload_bytes\x18\t \x01(\rR\fpayloadBytes\x12%\n" +
 	"\x0epayload_offset\x18\n" +
-	" \x01(\rR\rpayloadOffset\"\xdf\x02\n" +
+	" \x01(\rR\rpayloadOffset\x120\n" +
+	"\x12event_time_unix_ns\x18\v \x01(\x03H\x00R\x0feventTimeUnixNs\x88\x01\x01\x128\n" +
+	"\aheaders\x18\f \x03(\v2\x1e.furrow.v1.Result.HeadersEntryR\aheaders\x1a:\n" +
+	"\fHeadersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x15\n" +
+	"\x13_event_time_unix_ns\"\xdf\x02\n" +
 	"\x0ePublishRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\tR\x05stage\x12.\n" +
@@ -2542,7 +2598,7 @@ func file_furrow_v1_message_api_proto_rawDescGZIP() []byte {
 	return file_furrow_v1_message_api_proto_rawDescData
 }
 
-var file_furrow_v1_message_api_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_furrow_v1_message_api_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_furrow_v1_message_api_proto_goTypes = []any{
 	(*Message)(nil),                // 0: furrow.v1.Message
 	(*StagedPayload)(nil),          // 1: furrow.v1.StagedPayload
@@ -2572,46 +2628,50 @@ var file_furrow_v1_message_api_proto_goTypes = []any{
 	(*PublishStreamResponse)(nil),  // 25: furrow.v1.PublishStreamResponse
 	(*ConsumeStreamRequest)(nil),   // 26: furrow.v1.ConsumeStreamRequest
 	(*ConsumeStreamResponse)(nil),  // 27: furrow.v1.ConsumeStreamResponse
-	nil,                            // 28: furrow.v1.FetchRequest.CursorIndexesEntry
-	nil,                            // 29: furrow.v1.FetchResponse.CursorIndexesEntry
-	nil,                            // 30: furrow.v1.FetchResponse.MissedCountsEntry
-	nil,                            // 31: furrow.v1.DeletionScope.LogIndexesEntry
-	(ConsumerScope)(0),             // 32: furrow.v1.ConsumerScope
-	(*PipelineLayout)(nil),         // 33: furrow.v1.PipelineLayout
+	nil,                            // 28: furrow.v1.Message.HeadersEntry
+	nil,                            // 29: furrow.v1.Result.HeadersEntry
+	nil,                            // 30: furrow.v1.FetchRequest.CursorIndexesEntry
+	nil,                            // 31: furrow.v1.FetchResponse.CursorIndexesEntry
+	nil,                            // 32: furrow.v1.FetchResponse.MissedCountsEntry
+	nil,                            // 33: furrow.v1.DeletionScope.LogIndexesEntry
+	(ConsumerScope)(0),             // 34: furrow.v1.ConsumerScope
+	(*PipelineLayout)(nil),         // 35: furrow.v1.PipelineLayout
 }
 var file_furrow_v1_message_api_proto_depIdxs = []int32{
 	1,  // 0: furrow.v1.Message.staged:type_name -> furrow.v1.StagedPayload
-	1,  // 1: furrow.v1.PayloadRange.payload:type_name -> furrow.v1.StagedPayload
-	2,  // 2: furrow.v1.StagePayloadRequest.range:type_name -> furrow.v1.PayloadRange
-	0,  // 3: furrow.v1.PublishRequest.messages:type_name -> furrow.v1.Message
-	11, // 4: furrow.v1.PublishResponse.position:type_name -> furrow.v1.ProducerPosition
-	11, // 5: furrow.v1.GetProducerResponse.positions:type_name -> furrow.v1.ProducerPosition
-	10, // 6: furrow.v1.GetProducerResponse.runs:type_name -> furrow.v1.ProducerRun
-	28, // 7: furrow.v1.FetchRequest.cursor_indexes:type_name -> furrow.v1.FetchRequest.CursorIndexesEntry
-	5,  // 8: furrow.v1.FetchResponse.results:type_name -> furrow.v1.Result
-	16, // 9: furrow.v1.FetchResponse.cursors:type_name -> furrow.v1.Cursor
-	29, // 10: furrow.v1.FetchResponse.cursor_indexes:type_name -> furrow.v1.FetchResponse.CursorIndexesEntry
-	30, // 11: furrow.v1.FetchResponse.missed_counts:type_name -> furrow.v1.FetchResponse.MissedCountsEntry
-	16, // 12: furrow.v1.AcknowledgeRequest.cursors:type_name -> furrow.v1.Cursor
-	21, // 13: furrow.v1.DeleteConsumerRequest.scope:type_name -> furrow.v1.DeletionScope
-	21, // 14: furrow.v1.DeleteConsumerResponse.scope:type_name -> furrow.v1.DeletionScope
-	31, // 15: furrow.v1.DeletionScope.log_indexes:type_name -> furrow.v1.DeletionScope.LogIndexesEntry
-	23, // 16: furrow.v1.PublishStreamRequest.task:type_name -> furrow.v1.TaskReference
-	11, // 17: furrow.v1.PublishStreamRequest.previous:type_name -> furrow.v1.ProducerPosition
-	0,  // 18: furrow.v1.PublishStreamRequest.messages:type_name -> furrow.v1.Message
-	2,  // 19: furrow.v1.PublishStreamRequest.range:type_name -> furrow.v1.PayloadRange
-	22, // 20: furrow.v1.PublishStreamResponse.route:type_name -> furrow.v1.Route
-	11, // 21: furrow.v1.PublishStreamResponse.stored:type_name -> furrow.v1.ProducerPosition
-	23, // 22: furrow.v1.ConsumeStreamRequest.task:type_name -> furrow.v1.TaskReference
-	32, // 23: furrow.v1.ConsumeStreamRequest.scope:type_name -> furrow.v1.ConsumerScope
-	22, // 24: furrow.v1.ConsumeStreamResponse.route:type_name -> furrow.v1.Route
-	5,  // 25: furrow.v1.ConsumeStreamResponse.results:type_name -> furrow.v1.Result
-	33, // 26: furrow.v1.ConsumeStreamResponse.layout:type_name -> furrow.v1.PipelineLayout
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	28, // 1: furrow.v1.Message.headers:type_name -> furrow.v1.Message.HeadersEntry
+	1,  // 2: furrow.v1.PayloadRange.payload:type_name -> furrow.v1.StagedPayload
+	2,  // 3: furrow.v1.StagePayloadRequest.range:type_name -> furrow.v1.PayloadRange
+	29, // 4: furrow.v1.Result.headers:type_name -> furrow.v1.Result.HeadersEntry
+	0,  // 5: furrow.v1.PublishRequest.messages:type_name -> furrow.v1.Message
+	11, // 6: furrow.v1.PublishResponse.position:type_name -> furrow.v1.ProducerPosition
+	11, // 7: furrow.v1.GetProducerResponse.positions:type_name -> furrow.v1.ProducerPosition
+	10, // 8: furrow.v1.GetProducerResponse.runs:type_name -> furrow.v1.ProducerRun
+	30, // 9: furrow.v1.FetchRequest.cursor_indexes:type_name -> furrow.v1.FetchRequest.CursorIndexesEntry
+	5,  // 10: furrow.v1.FetchResponse.results:type_name -> furrow.v1.Result
+	16, // 11: furrow.v1.FetchResponse.cursors:type_name -> furrow.v1.Cursor
+	31, // 12: furrow.v1.FetchResponse.cursor_indexes:type_name -> furrow.v1.FetchResponse.CursorIndexesEntry
+	32, // 13: furrow.v1.FetchResponse.missed_counts:type_name -> furrow.v1.FetchResponse.MissedCountsEntry
+	16, // 14: furrow.v1.AcknowledgeRequest.cursors:type_name -> furrow.v1.Cursor
+	21, // 15: furrow.v1.DeleteConsumerRequest.scope:type_name -> furrow.v1.DeletionScope
+	21, // 16: furrow.v1.DeleteConsumerResponse.scope:type_name -> furrow.v1.DeletionScope
+	33, // 17: furrow.v1.DeletionScope.log_indexes:type_name -> furrow.v1.DeletionScope.LogIndexesEntry
+	23, // 18: furrow.v1.PublishStreamRequest.task:type_name -> furrow.v1.TaskReference
+	11, // 19: furrow.v1.PublishStreamRequest.previous:type_name -> furrow.v1.ProducerPosition
+	0,  // 20: furrow.v1.PublishStreamRequest.messages:type_name -> furrow.v1.Message
+	2,  // 21: furrow.v1.PublishStreamRequest.range:type_name -> furrow.v1.PayloadRange
+	22, // 22: furrow.v1.PublishStreamResponse.route:type_name -> furrow.v1.Route
+	11, // 23: furrow.v1.PublishStreamResponse.stored:type_name -> furrow.v1.ProducerPosition
+	23, // 24: furrow.v1.ConsumeStreamRequest.task:type_name -> furrow.v1.TaskReference
+	34, // 25: furrow.v1.ConsumeStreamRequest.scope:type_name -> furrow.v1.ConsumerScope
+	22, // 26: furrow.v1.ConsumeStreamResponse.route:type_name -> furrow.v1.Route
+	5,  // 27: furrow.v1.ConsumeStreamResponse.results:type_name -> furrow.v1.Result
+	35, // 28: furrow.v1.ConsumeStreamResponse.layout:type_name -> furrow.v1.PipelineLayout
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_message_api_proto_init() }
@@ -2621,7 +2681,9 @@ func file_furrow_v1_message_api_proto_init() {
 	}
 	file_furrow_v1_consumer_scope_proto_init()
 	file_furrow_v1_pipeline_proto_init()
+	file_furrow_v1_message_api_proto_msgTypes[0].OneofWrappers = []any{}
 	file_furrow_v1_message_api_proto_msgTypes[3].OneofWrappers = []any{}
+	file_furrow_v1_message_api_proto_msgTypes[5].OneofWrappers = []any{}
 	file_furrow_v1_message_api_proto_msgTypes[6].OneofWrappers = []any{}
 	file_furrow_v1_message_api_proto_msgTypes[8].OneofWrappers = []any{}
 	file_furrow_v1_message_api_proto_msgTypes[9].OneofWrappers = []any{}
@@ -2634,7 +2696,7 @@ func file_furrow_v1_message_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_v1_message_api_proto_rawDesc), len(file_furrow_v1_message_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -36,6 +36,7 @@ type PerNodeStatus struct {
 	OutdatedCount uint32 `protobuf:"varint,7,opt,name=outdated_count,json=outdatedCount,proto3" json:"outdated_count,omitempty"`
 	// At most 20, by health and then by backlog, worst first.
 	Tasks         []*NodeTaskStatus `protobuf:"bytes,8,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	ExpiredCount  uint64            `protobuf:"varint,250,opt,name=expired_count,json=expiredCount,proto3" json:"expired_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,6 +127,13 @@ func (x *PerNodeStatus) GetTasks() []*NodeTaskStatus {
 	return nil
 }
 
+func (x *PerNodeStatus) GetExpiredCount() uint64 {
+	if x != nil {
+		return x.ExpiredCount
+	}
+	return 0
+}
+
 // NodeTaskStatus is the state of the task of a per-node stage on one node.
 type NodeTaskStatus struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -150,8 +158,10 @@ type NodeTaskStatus struct {
 	// The node has reported a loss, and uploads no output until an operator has discarded that report.
 	HasHeldOutputs bool    `protobuf:"varint,13,opt,name=has_held_outputs,json=hasHeldOutputs,proto3" json:"has_held_outputs,omitempty"`
 	Health         *Health `protobuf:"bytes,14,opt,name=health,proto3" json:"health,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The inputs that were skipped because of the stage's ttl. input_count includes them.
+	ExpiredCount  uint64 `protobuf:"varint,250,opt,name=expired_count,json=expiredCount,proto3" json:"expired_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeTaskStatus) Reset() {
@@ -280,6 +290,13 @@ func (x *NodeTaskStatus) GetHealth() *Health {
 		return x.Health
 	}
 	return nil
+}
+
+func (x *NodeTaskStatus) GetExpiredCount() uint64 {
+	if x != nil {
+		return x.ExpiredCount
+	}
+	return 0
 }
 
 // LocalConsumer names a reader of the outputs of a per-node stage on the node that receives the request.
@@ -503,9 +520,11 @@ type LocalResult struct {
 	BinaryKey []byte `protobuf:"bytes,5,opt,name=binary_key,json=binaryKey,proto3" json:"binary_key,omitempty"`
 	Payload   []byte `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
 	// Always true: the result may be on this node's disk alone, and is then lost with it.
-	IsProvisional bool `protobuf:"varint,4,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsProvisional   bool              `protobuf:"varint,4,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
+	EventTimeUnixNs *int64            `protobuf:"varint,6,opt,name=event_time_unix_ns,json=eventTimeUnixNs,proto3,oneof" json:"event_time_unix_ns,omitempty"`
+	Headers         map[string]string `protobuf:"bytes,7,rep,name=headers,proto3" json:"headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LocalResult) Reset() {
@@ -571,6 +590,20 @@ func (x *LocalResult) GetIsProvisional() bool {
 		return x.IsProvisional
 	}
 	return false
+}
+
+func (x *LocalResult) GetEventTimeUnixNs() int64 {
+	if x != nil && x.EventTimeUnixNs != nil {
+		return *x.EventTimeUnixNs
+	}
+	return 0
+}
+
+func (x *LocalResult) GetHeaders() map[string]string {
+	if x != nil {
+		return x.Headers
+	}
+	return nil
 }
 
 type AcknowledgeLocalRequest struct {
@@ -746,7 +779,7 @@ var File_furrow_v1_per_node_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_per_node_api_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfurrow/v1/per_node_api.proto\x12\tfurrow.v1\x1a\x1afurrow/v1/health_api.proto\"\xa2\x03\n" +
+	"\x1cfurrow/v1/per_node_api.proto\x12\tfurrow.v1\x1a\x1afurrow/v1/health_api.proto\"\xc8\x03\n" +
 	"\rPerNodeStatus\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12I\n" +
 	"\vtask_counts\x18\x02 \x03(\v2(.furrow.v1.PerNodeStatus.TaskCountsEntryR\n" +
@@ -757,10 +790,11 @@ const file_furrow_v1_per_node_api_proto_rawDesc = "" +
 	"\rbacklog_count\x18\x05 \x01(\x04R\fbacklogCount\x120\n" +
 	"\x14spooled_output_count\x18\x06 \x01(\x04R\x12spooledOutputCount\x12%\n" +
 	"\x0eoutdated_count\x18\a \x01(\rR\routdatedCount\x12/\n" +
-	"\x05tasks\x18\b \x03(\v2\x19.furrow.v1.NodeTaskStatusR\x05tasks\x1a=\n" +
+	"\x05tasks\x18\b \x03(\v2\x19.furrow.v1.NodeTaskStatusR\x05tasks\x12$\n" +
+	"\rexpired_count\x18\xfa\x01 \x01(\x04R\fexpiredCount\x1a=\n" +
 	"\x0fTaskCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xca\x03\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xf0\x03\n" +
 	"\x0eNodeTaskStatus\x12\x1f\n" +
 	"\vpipeline_id\x18\x01 \x01(\x04R\n" +
 	"pipelineId\x12\x14\n" +
@@ -779,7 +813,8 @@ const file_furrow_v1_per_node_api_proto_rawDesc = "" +
 	"\vtimer_count\x18\f \x01(\x04R\n" +
 	"timerCount\x12(\n" +
 	"\x10has_held_outputs\x18\r \x01(\bR\x0ehasHeldOutputs\x12)\n" +
-	"\x06health\x18\x0e \x01(\v2\x11.furrow.v1.HealthR\x06health\"\x99\x01\n" +
+	"\x06health\x18\x0e \x01(\v2\x11.furrow.v1.HealthR\x06health\x12$\n" +
+	"\rexpired_count\x18\xfa\x01 \x01(\x04R\fexpiredCount\"\x99\x01\n" +
 	"\rLocalConsumer\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x1f\n" +
 	"\vpipeline_id\x18\x02 \x01(\x04R\n" +
@@ -796,14 +831,20 @@ const file_furrow_v1_per_node_api_proto_rawDesc = "" +
 	"\aresults\x18\x01 \x03(\v2\x16.furrow.v1.LocalResultR\aresults\x12\x1f\n" +
 	"\vpipeline_id\x18\x02 \x01(\x04R\n" +
 	"pipelineId\x12\x14\n" +
-	"\x05stage\x18\x03 \x01(\tR\x05stage\"\x8f\x01\n" +
+	"\x05stage\x18\x03 \x01(\tR\x05stage\"\xd3\x02\n" +
 	"\vLocalResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
 	"binary_key\x18\x05 \x01(\fR\tbinaryKey\x12\x18\n" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12%\n" +
-	"\x0eis_provisional\x18\x04 \x01(\bR\risProvisional\"l\n" +
+	"\x0eis_provisional\x18\x04 \x01(\bR\risProvisional\x120\n" +
+	"\x12event_time_unix_ns\x18\x06 \x01(\x03H\x00R\x0feventTimeUnixNs\x88\x01\x01\x12=\n" +
+	"\aheaders\x18\a \x03(\v2#.furrow.v1.LocalResult.HeadersEntryR\aheaders\x1a:\n" +
+	"\fHeadersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x15\n" +
+	"\x13_event_time_unix_ns\"l\n" +
 	"\x17AcknowledgeLocalRequest\x124\n" +
 	"\bconsumer\x18\x01 \x01(\v2\x18.furrow.v1.LocalConsumerR\bconsumer\x12\x1b\n" +
 	"\tresult_id\x18\x02 \x01(\tR\bresultId\"\x1a\n" +
@@ -824,7 +865,7 @@ func file_furrow_v1_per_node_api_proto_rawDescGZIP() []byte {
 	return file_furrow_v1_per_node_api_proto_rawDescData
 }
 
-var file_furrow_v1_per_node_api_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_furrow_v1_per_node_api_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_furrow_v1_per_node_api_proto_goTypes = []any{
 	(*PerNodeStatus)(nil),               // 0: furrow.v1.PerNodeStatus
 	(*NodeTaskStatus)(nil),              // 1: furrow.v1.NodeTaskStatus
@@ -837,21 +878,23 @@ var file_furrow_v1_per_node_api_proto_goTypes = []any{
 	(*DeleteLocalConsumerRequest)(nil),  // 8: furrow.v1.DeleteLocalConsumerRequest
 	(*DeleteLocalConsumerResponse)(nil), // 9: furrow.v1.DeleteLocalConsumerResponse
 	nil,                                 // 10: furrow.v1.PerNodeStatus.TaskCountsEntry
-	(*Health)(nil),                      // 11: furrow.v1.Health
+	nil,                                 // 11: furrow.v1.LocalResult.HeadersEntry
+	(*Health)(nil),                      // 12: furrow.v1.Health
 }
 var file_furrow_v1_per_node_api_proto_depIdxs = []int32{
 	10, // 0: furrow.v1.PerNodeStatus.task_counts:type_name -> furrow.v1.PerNodeStatus.TaskCountsEntry
 	1,  // 1: furrow.v1.PerNodeStatus.tasks:type_name -> furrow.v1.NodeTaskStatus
-	11, // 2: furrow.v1.NodeTaskStatus.health:type_name -> furrow.v1.Health
+	12, // 2: furrow.v1.NodeTaskStatus.health:type_name -> furrow.v1.Health
 	2,  // 3: furrow.v1.FetchLocalRequest.consumer:type_name -> furrow.v1.LocalConsumer
 	5,  // 4: furrow.v1.FetchLocalResponse.results:type_name -> furrow.v1.LocalResult
-	2,  // 5: furrow.v1.AcknowledgeLocalRequest.consumer:type_name -> furrow.v1.LocalConsumer
-	2,  // 6: furrow.v1.DeleteLocalConsumerRequest.consumer:type_name -> furrow.v1.LocalConsumer
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	11, // 5: furrow.v1.LocalResult.headers:type_name -> furrow.v1.LocalResult.HeadersEntry
+	2,  // 6: furrow.v1.AcknowledgeLocalRequest.consumer:type_name -> furrow.v1.LocalConsumer
+	2,  // 7: furrow.v1.DeleteLocalConsumerRequest.consumer:type_name -> furrow.v1.LocalConsumer
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_per_node_api_proto_init() }
@@ -860,13 +903,14 @@ func file_furrow_v1_per_node_api_proto_init() {
 		return
 	}
 	file_furrow_v1_health_api_proto_init()
+	file_furrow_v1_per_node_api_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_v1_per_node_api_proto_rawDesc), len(file_furrow_v1_per_node_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -378,8 +378,10 @@ type StageSpec struct {
 	// Internal to the nodes, which ignore it in requests and omit it from responses: command must use at least this
 	// version of the subprocess protocol.
 	MinSubprocessVersion uint32 `protobuf:"varint,180,opt,name=min_subprocess_version,json=minSubprocessVersion,proto3" json:"min_subprocess_version,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// If not 0, a message that is older is skipped and counted. It requires protocol version 4.
+	TtlMs         uint64 `protobuf:"varint,250,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StageSpec) Reset() {
@@ -587,6 +589,13 @@ func (x *StageSpec) GetMinSubprocessVersion() uint32 {
 	return 0
 }
 
+func (x *StageSpec) GetTtlMs() uint64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
 // LabelValues lists the accepted values of one label.
 type LabelValues struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -725,7 +734,7 @@ const file_furrow_v1_pipeline_proto_rawDesc = "" +
 	"hasResults\x12(\n" +
 	"\x10has_dead_letters\x18\x05 \x01(\bR\x0ehasDeadLetters\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x06 \x01(\bR\tisDeleted\"\x9e\n" +
+	"is_deleted\x18\x06 \x01(\bR\tisDeleted\"\xb6\n" +
 	"\n" +
 	"\tStageSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -755,7 +764,8 @@ const file_furrow_v1_pipeline_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x0f \x01(\x04R\ttimeoutMs\x12)\n" +
 	"\x10replays_revision\x18\x14 \x01(\x04R\x0freplaysRevision\x125\n" +
-	"\x16min_subprocess_version\x18\xb4\x01 \x01(\rR\x14minSubprocessVersion\x1a>\n" +
+	"\x16min_subprocess_version\x18\xb4\x01 \x01(\rR\x14minSubprocessVersion\x12\x16\n" +
+	"\x06ttl_ms\x18\xfa\x01 \x01(\x04R\x05ttlMs\x1a>\n" +
 	"\x10ConstraintsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aZ\n" +

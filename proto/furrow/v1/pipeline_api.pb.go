@@ -623,8 +623,10 @@ type TaskStatus struct {
 	// The task's id in the logs of the nodes.
 	Id string `protobuf:"bytes,15,opt,name=id,proto3" json:"id,omitempty"`
 	// "stateless", "keyed" or "stateful"; empty unless the owner has started the present code and answered.
-	Kind          string  `protobuf:"bytes,160,opt,name=kind,proto3" json:"kind,omitempty"`
-	Health        *Health `protobuf:"bytes,50,opt,name=health,proto3" json:"health,omitempty"`
+	Kind   string  `protobuf:"bytes,160,opt,name=kind,proto3" json:"kind,omitempty"`
+	Health *Health `protobuf:"bytes,50,opt,name=health,proto3" json:"health,omitempty"`
+	// The inputs that were skipped because of the stage's ttl. input_count includes them.
+	ExpiredCount  uint64 `protobuf:"varint,250,opt,name=expired_count,json=expiredCount,proto3" json:"expired_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -790,6 +792,13 @@ func (x *TaskStatus) GetHealth() *Health {
 		return x.Health
 	}
 	return nil
+}
+
+func (x *TaskStatus) GetExpiredCount() uint64 {
+	if x != nil {
+		return x.ExpiredCount
+	}
+	return 0
 }
 
 type SetPipelinePausedRequest struct {
@@ -1174,7 +1183,7 @@ const file_furrow_v1_pipeline_api_proto_rawDesc = "" +
 	"\tis_paused\x18\x04 \x01(\bR\bisPaused\x12+\n" +
 	"\x05tasks\x18\x05 \x03(\v2\x15.furrow.v1.TaskStatusR\x05tasks\x12A\n" +
 	"\x0fper_node_stages\x18\xdc\x01 \x03(\v2\x18.furrow.v1.PerNodeStatusR\rperNodeStages\x12)\n" +
-	"\x06health\x182 \x01(\v2\x11.furrow.v1.HealthR\x06health\"\xaf\x05\n" +
+	"\x06health\x182 \x01(\v2\x11.furrow.v1.HealthR\x06health\"\xd5\x05\n" +
 	"\n" +
 	"TaskStatus\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x14\n" +
@@ -1198,7 +1207,8 @@ const file_furrow_v1_pipeline_api_proto_rawDesc = "" +
 	"\fis_collector\x18\xdc\x01 \x01(\bR\visCollector\x12\x0e\n" +
 	"\x02id\x18\x0f \x01(\tR\x02id\x12\x13\n" +
 	"\x04kind\x18\xa0\x01 \x01(\tR\x04kind\x12)\n" +
-	"\x06health\x182 \x01(\v2\x11.furrow.v1.HealthR\x06healthB\x0e\n" +
+	"\x06health\x182 \x01(\v2\x11.furrow.v1.HealthR\x06health\x12$\n" +
+	"\rexpired_count\x18\xfa\x01 \x01(\x04R\fexpiredCountB\x0e\n" +
 	"\f_input_countB\x0f\n" +
 	"\r_output_countB\x10\n" +
 	"\x0e_backlog_countB\x0e\n" +

@@ -103,7 +103,12 @@ class Connection:
         return pinned
 
     def call_procedure(
-        self, procedure: str, request: dict[str, Any], timeout_seconds: float | None = None, extra_seconds: float = 0
+        self,
+        procedure: str,
+        request: dict[str, Any],
+        timeout_seconds: float | None = None,
+        extra_seconds: float = 0,
+        update_request: Callable[[], None] | None = None,
     ) -> Any:
         """Repeat request, on other nodes if necessary, until it has a final answer or the timeout has passed."""
         deadline = time.monotonic() + (timeout_seconds or self._timeout_seconds) + extra_seconds
@@ -111,12 +116,15 @@ class Connection:
         timeout_counts: Counter[str] = Counter()
         slow_addresses: set[str] = set()
         unanswered_count = 0
-        body = json.dumps(request).encode()
+        body = b""
         while True:
             address, rotation_count, should_search = self._addresses[0], 1, False
             silence_timeout = self._get_silence_timeout() * _TIMEOUT_GROWTH_FACTOR ** timeout_counts[address]
             try:
                 connection = self._connect(_limit_timeout(silence_timeout, deadline))
+                if update_request:
+                    update_request()
+                body = json.dumps(request).encode() if update_request or not body else body
                 self._write_request(connection, procedure, body, deadline)
                 response_deadline = time.monotonic() + response_timeout + len(body) * _REPLICATION_SECONDS_PER_BYTE
                 # A detached node leaves most of the call's time to the others.

@@ -6,15 +6,15 @@ import threading
 from collections import deque
 from collections.abc import AsyncGenerator, Awaitable, Callable, Generator, Mapping, Sequence
 from dataclasses import dataclass, field
-from datetime import datetime, timedelta, timezone
+from datetime import datetime
 from typing import Any, NamedTuple, TypeVar, cast
 
+from furrow._metadata import NO_HEADERS, EventTime, convert_event_time, copy_headers, decode_time
 from furrow._record_scope import is_in_executor, is_recording, open_scope
 from furrow._record_tags import compute_signature, decode_tag, encode_tag, select_record
 from furrow._secrets import redact_text
 
 START_TIMER = "furrow.start"
-_UNIX_EPOCH = datetime.fromtimestamp(0, timezone.utc)
 _record_lock = threading.Lock()
 
 Value = TypeVar("Value")
@@ -39,7 +39,7 @@ class Message(NamedTuple):
     """One input of a task.
 
     id is the same in every retry and replay. stage is empty for published messages. timer is empty unless the message
-    is the expiry of the timer of that name.
+    is the expiry of the timer of that name. event_time is in UTC.
     """
 
     id: str = ""
@@ -47,6 +47,8 @@ class Message(NamedTuple):
     payload: bytes = b""
     stage: str = ""
     timer: str = ""
+    event_time: datetime | None = None
+    headers: Mapping[str, str] = NO_HEADERS
 
 
 class Output(NamedTuple):
@@ -55,6 +57,8 @@ class Output(NamedTuple):
     key: str
     payload: bytes
     stage: str = ""
+    event_time: datetime | None = None
+    headers: Mapping[str, str] | None = None
 
 
 class Record(NamedTuple):
@@ -73,6 +77,8 @@ class Step(NamedTuple):
 
 class Effects:
     """What one step commits. A delay of None cancels its timer, and a write of None deletes its entry."""
+
+    has_metadata = False
 
     def __init__(self) -> None:
         self.outputs: list[Output] = []
@@ -165,11 +171,25 @@ class Context:
         """config.node."""
         return self.config.node
 
-    def emit(self, key: str, payload: bytes | bytearray | memoryview | str, *, stage: str = "") -> None:
-        """Send payload to stage, or to every stage that reads this one. A str is encoded as UTF-8."""
+    def emit(
+        self,
+        key: str,
+        payload: bytes | bytearray | memoryview | str,
+        *,
+        stage: str = "",
+        event_time: EventTime | None = None,
+        headers: Mapping[str, str] | None = None,
+    ) -> None:
+        """Send payload to stage, or to every stage that reads this one. A str is encoded as UTF-8.
+
+        event_time and headers are by default those of the step's message.
+        """
         if not isinstance(key, str):
             raise TypeError(f"key {key!r} must be a str")
-        self._get_effects().outputs.append(Output(key, encode_payload(payload), stage))
+        effects = self._get_effects()
+        if event_time is not None or headers is not None:
+            event_time, headers, effects.has_metadata = convert_event_time(event_time), copy_headers(headers), True
+        effects.outputs.append(Output(key, encode_payload(payload), stage, event_time, headers))
 
     def set_timer(self, name: str, delay_seconds: float) -> None:
         """Set or replace a durable timer. When it expires, the handler receives a message whose timer is name."""
@@ -192,7 +212,7 @@ class Context:
 
     def now(self) -> datetime:
         """Return the time, in UTC, at which this step was first run."""
-        return _UNIX_EPOCH + timedelta(microseconds=self._step.time_ns // 1000)
+        return decode_time(self._step.time_ns)
 
     def rand(self) -> random.Random:
         """Return a generator whose seed is logged."""

@@ -2,10 +2,12 @@
 
 import base64
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from datetime import datetime
 from typing import Any, NamedTuple
 
 from furrow._connection import Connection
+from furrow._metadata import NO_HEADERS, decode_time
 
 
 class LocalResult(NamedTuple):
@@ -16,6 +18,8 @@ class LocalResult(NamedTuple):
     payload: bytes
     stage: str
     is_provisional: bool = True
+    event_time: datetime | None = None
+    headers: Mapping[str, str] = NO_HEADERS
 
 
 class LocalConsumer:
@@ -50,7 +54,8 @@ class LocalConsumer:
         response = self._connection.call_procedure("SpoolService/FetchLocal", request)
         self._consumer.update(pipelineId=response["pipelineId"], stage=response["stage"])
         return [
-            LocalResult(item["id"], *decode_content(item), response["stage"]) for item in response.get("results", [])
+            LocalResult(item["id"], *decode_content(item), response["stage"], True, *decode_metadata(item))
+            for item in response.get("results", [])
         ]
 
 
@@ -58,3 +63,9 @@ def decode_content(fields: dict[str, Any]) -> tuple[str, bytes]:
     """Return the key and the payload of a result."""
     key = fields.get("key") or base64.b64decode(fields.get("binaryKey", "")).decode("utf-8", "surrogateescape")
     return key, base64.b64decode(fields.get("payload", ""))
+
+
+def decode_metadata(fields: dict[str, Any]) -> tuple[datetime | None, Mapping[str, str]]:
+    """Return the event time and the headers of a result."""
+    time_ns = fields.get("eventTimeUnixNs")
+    return None if time_ns is None else decode_time(int(time_ns)), fields.get("headers", NO_HEADERS)

@@ -3,22 +3,44 @@
 import base64
 import secrets
 import struct
-from collections.abc import Collection, Iterable, Iterator
-from typing import NamedTuple
+import time
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from typing import Any, NamedTuple
 
 from furrow._connection import FurrowError
 from furrow._context import encode_payload
+from furrow._metadata import EventTime, convert_event_time, copy_headers, encode_time, measure_headers
 from furrow._xxhash import compute_hash
 
 _MAX_PAYLOAD_BYTES = 256 << 20
 _MAX_KEY_BYTES = 4 << 10
-MESSAGE_OVERHEAD_BYTES = 64
+_MESSAGE_OVERHEAD_BYTES = 64
 PENDING_CALL_MESSAGE = "messages of a failed call are pending; call flush to retry them. This call added none"
 
 
+class Publication(NamedTuple):
+    """An element of publish_all or spool_all, in place of a (key, payload) pair."""
+
+    key: str
+    payload: bytes | str
+    event_time: EventTime | None = None
+    headers: Mapping[str, str] | None = None
+
+
+Publications = Iterable[tuple[str, bytes | str] | Publication]
+
+
 class Message(NamedTuple):
+    """metadata has further fields of the API's message. creation_time is monotonic."""
+
     key: bytes
     payload: bytes
+    metadata: dict[str, Any]
+    creation_time: float
+
+    def count_bytes(self) -> int:
+        header_bytes = measure_headers(self.metadata["headers"]) if "headers" in self.metadata else 0
+        return len(self.key) + len(self.payload) + header_bytes + _MESSAGE_OVERHEAD_BYTES
 
 
 class Position(NamedTuple):
@@ -32,29 +54,43 @@ class Position(NamedTuple):
         return Position(self.sequence + 1, compute_hash(header + message.key + message.payload))
 
 
-def encode_message(key: str, payload: bytes | str) -> Message:
+def _format_metadata(event_time: EventTime | None, headers: Mapping[str, str] | None) -> dict[str, Any]:
+    try:
+        event_time, headers = convert_event_time(event_time), copy_headers(headers)
+    except ValueError as error:
+        raise FurrowError("INVALID_ARGUMENT", str(error)) from None
+    metadata: dict[str, Any] = {"headers": headers} if headers else {}
+    if event_time is not None:
+        metadata["eventTimeUnixNs"] = str(encode_time(event_time))
+    return metadata
+
+
+def encode_message(
+    key: str, payload: bytes | str, event_time: EventTime | None = None, headers: Mapping[str, str] | None = None
+) -> Message:
     try:
         encoded_key = key.encode()
     except UnicodeEncodeError:
         raise FurrowError("INVALID_ARGUMENT", f"message key {key!r} is not valid UTF-8") from None
-    message = Message(encoded_key, encode_payload(payload))
+    metadata = {} if event_time is None and headers is None else _format_metadata(event_time, headers)
+    message = Message(encoded_key, encode_payload(payload), metadata, time.monotonic())
     for name, value, limit in (("payload", message.payload, _MAX_PAYLOAD_BYTES), ("key", message.key, _MAX_KEY_BYTES)):
         if len(value) > limit:
             raise FurrowError("TOO_LARGE", f"message {name} of {len(value)} bytes exceeds the limit of {limit}")
     return message
 
 
-def encode_messages(messages: Iterable[tuple[str, bytes | str]]) -> Iterator[Message]:
+def encode_messages(messages: Publications) -> Iterator[Message]:
     """Validate and copy a collection at once. Any other iterable may be endless, and is read on demand."""
     if isinstance(messages, Collection):
-        return iter([encode_message(key, payload) for key, payload in messages])
+        return iter([encode_message(*fields) for fields in messages])
     return _MessageEncoder(iter(messages))
 
 
 class _MessageEncoder(Iterator[Message]):
     """Reads source on demand. A generator that has raised looks exhausted, so the next read reports that."""
 
-    def __init__(self, source: Iterator[tuple[str, bytes | str]]) -> None:
+    def __init__(self, source: Iterator[tuple[str, bytes | str] | Publication]) -> None:
         self._source, self._message_count = source, 0
         self._source_error: FurrowError | None = None
 
@@ -66,12 +102,12 @@ class _MessageEncoder(Iterator[Message]):
                 f"because its iterator raised {self._source_error}; pass the others to a new call",
             )
         try:
-            key, payload = next(self._source)
+            fields = next(self._source)
         except FurrowError as error:
             self._source_error = error
             raise
         try:
-            message = encode_message(key, payload)
+            message = encode_message(*fields)
         except FurrowError as error:
             raise FurrowError(
                 error.code,
@@ -81,8 +117,11 @@ class _MessageEncoder(Iterator[Message]):
         return message
 
 
-def format_messages(messages: list[Message]) -> list[dict[str, str]]:
-    return [{"key": key.decode(), "payload": base64.b64encode(payload).decode()} for key, payload in messages]
+def format_messages(messages: list[Message]) -> list[dict[str, Any]]:
+    return [
+        {"key": key.decode(), "payload": base64.b64encode(payload).decode(), **metadata}
+        for key, payload, metadata, _ in messages
+    ]
 
 
 def draw_producer_name() -> str:

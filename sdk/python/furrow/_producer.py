@@ -1,8 +1,9 @@
 """Publishes messages once, and reports success only for those that are stored."""
 
 import logging
+import time
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from itertools import accumulate, groupby, takewhile
@@ -11,15 +12,17 @@ from typing import Any, NamedTuple
 
 from furrow._connection import RETRYABLE_CODES, Connection, FurrowError
 from furrow._messages import (
-    MESSAGE_OVERHEAD_BYTES,
     PENDING_CALL_MESSAGE,
     Message,
     Position,
+    Publication,
+    Publications,
     draw_producer_name,
     encode_message,
     encode_messages,
     format_messages,
 )
+from furrow._metadata import EventTime
 from furrow._staging import StagedMessage, is_large
 from furrow._xxhash import compute_hash
 
@@ -65,6 +68,7 @@ class Producer:
         self._pipeline, self._name = pipeline, name or draw_producer_name()
         bound = connection.confirm_pipeline(pipeline)
         self._pipeline_id = bound["id"]
+        self._has_ttl = any("ttlMs" in stage for stage in bound.get("spec", {}).get("stages", ()))
         # No quorum confirmed the pipeline at the start of this run or, once it has ended, at its end.
         self.is_unconfirmed = bool(bound.get("isUnconfirmed"))
         self._target = {"pipeline": pipeline, "pipelineId": self._pipeline_id, "stage": stage, "producer": self._name}
@@ -92,12 +96,19 @@ class Producer:
         """
         return sum(partition.stored.sequence for partition in self._partitions)
 
-    def publish(self, payload: bytes | str, key: str = "") -> None:
+    def publish(
+        self,
+        payload: bytes | str,
+        key: str = "",
+        *,
+        event_time: EventTime | None = None,
+        headers: Mapping[str, str] | None = None,
+    ) -> None:
         """Return when the message is fsynced on three nodes. After a timeout it stays pending: retry with flush."""
-        self.publish_all([(key, payload)])
+        self.publish_all([Publication(key, payload, event_time, headers)])
 
-    def publish_all(self, messages: Iterable[tuple[str, bytes | str]]) -> None:
-        """Publish (key, payload) pairs in batches, and return when all are fsynced on three nodes.
+    def publish_all(self, messages: Publications) -> None:
+        """Publish (key, payload) pairs or Publications in batches, and return when all are fsynced on three nodes.
 
         After a timeout, flush completes the call. It then also reads the rest of an iterator.
         """
@@ -105,10 +116,17 @@ class Producer:
         self._remainder = encode_messages(messages)
         self.flush()
 
-    def enqueue(self, payload: bytes | str, key: str = "") -> None:
+    def enqueue(
+        self,
+        payload: bytes | str,
+        key: str = "",
+        *,
+        event_time: EventTime | None = None,
+        headers: Mapping[str, str] | None = None,
+    ) -> None:
         """Add a message to the next batch. It is known to be stored only after flush, or the end of the with block."""
         self._check_no_failed_send()
-        self._add_message(encode_message(key, payload))
+        self._add_message(encode_message(key, payload, event_time, headers))
 
     def _check_no_failed_send(self) -> None:
         if self._has_failed_send:
@@ -121,7 +139,7 @@ class Producer:
             self._repeat_message(partition, partition.repeated.add_message(message))
             return
         self._enqueued.append((partition.index, message))
-        self._pending_bytes += len(message.key) + len(message.payload) + MESSAGE_OVERHEAD_BYTES
+        self._pending_bytes += message.count_bytes()
         if self._pending_bytes >= _BATCH_BYTES:
             self._send_pending()
 
@@ -190,16 +208,23 @@ class Producer:
         if is_large(first):
             staged = StagedMessage(first, partition.stored, self._send_range)
             staged.send_missing_ranges()
-        request = {
+        request: dict[str, Any] = {
             **self._target,
             "firstSequence": partition.stored.sequence + 1,
             "previousHash": str(partition.stored.running_hash),
             "runId": str(partition.run_id),
             "messages": staged.format_messages() if staged else format_messages(batch),
         }
+
+        def update_ages() -> None:
+            for fields, message in zip(request["messages"], batch, strict=True):
+                fields["ageMs"] = int((time.monotonic() - message.creation_time) * 1000)
+
         try:
             extra_seconds = staged.replication_seconds if staged else 0
-            response = self._connection.call_procedure("Publish", request, extra_seconds=extra_seconds)
+            response = self._connection.call_procedure(
+                "Publish", request, extra_seconds=extra_seconds, update_request=update_ages if self._has_ttl else None
+            )
         except FurrowError as error:
             if staged and error.code == "CONFLICT" and staged.send_missing_ranges():
                 return

@@ -18,120 +18,28 @@ from typing import Any
 
 from furrow._callbacks import run_callback
 from furrow._checksum import describe_runtime
-from furrow._context import Config, Effects, Message, Record, Retry, Step
+from furrow._codec import UINT32, Decoder, encode_effects, encode_string
+from furrow._context import Effects, Retry, Step
 from furrow._instance import Definition, Instance
 from furrow._keyed import VALUE_NAME
 from furrow._secrets import redact_text
 
-_START_VERSION = 1
 _UNNUMBERED_VERSION = 2
 _LIMIT_VERSION = 4
 _VERSION = 4
 _VERSION_VARIABLE = "FURROW_TASK_PROTOCOL"
 _SOCKET_VARIABLE = "FURROW_TASK_FD"
-_NODE_VARIABLE = "FURROW_TASK_NODE"
 _HEADER = struct.Struct("<cI")
-_UINT32 = struct.Struct("<I")
 _TRAITS = struct.Struct("<I??")
 _BATCH_TRAITS = struct.Struct("<IQ")
-_DETERMINANTS = struct.Struct("<qQQ?I")
-_ENTRY_VALUE = struct.Struct("<?I")
-_TIMER = struct.Struct("<q?")
-_BATCH_LIMIT = struct.Struct("<QQ")
-_ZERO = _UINT32.pack(0)
 # A result starts with its step number and flags. Earlier versions have a part of that.
 _RESULT_PREFIX = struct.Struct("<QB")
 _HAS_CALLBACKS_FLAG = 2
+_HAS_METADATA_FLAG = 4
 _RETRY_PREFIX = struct.Struct("<QQ")
 _MAX_RETRY_DELAY_SECONDS = 2**32
 _MAX_RETRY_TEXT_LENGTH = 2048
 _RESULT_PREFIX_BYTES = {3: 8, 4: 9}
-
-
-class _Decoder:
-    def __init__(self, body: bytes) -> None:
-        self._body = body
-        self._offset = 0
-
-    def read_uint32(self) -> int:
-        value: int = _UINT32.unpack_from(self._body, self._offset)[0]
-        self._offset += 4
-        return value
-
-    def read_step_numbers(self) -> tuple[int, ...]:
-        count = self.read_uint32()
-        return struct.unpack_from(f"<{count}Q", self._body, self._offset)
-
-    def read_bytes(self) -> bytes:
-        start = self._offset + 4
-        self._offset = start + _UINT32.unpack_from(self._body, self._offset)[0]
-        return self._body[start : self._offset]
-
-    def read_string(self) -> str:
-        return self.read_bytes().decode("utf-8", "surrogateescape")
-
-    def read_entry_value(self) -> bytes | None:
-        exists = self._body[self._offset]
-        self._offset += 1
-        value = self.read_bytes()
-        return value if exists else None
-
-    def read_batch_limit(self) -> tuple[int, int]:
-        timeout_ns, byte_count = _BATCH_LIMIT.unpack_from(self._body, self._offset)
-        self._offset += _BATCH_LIMIT.size
-        return timeout_ns, byte_count
-
-    def read_config(self) -> Config:
-        if (version := self.read_uint32()) != _START_VERSION:
-            raise ValueError(f"the node uses subprocess protocol version {version}; expected {_START_VERSION}")
-        identity = self.read_string(), self.read_string(), self.read_uint32(), self.read_uint32()
-        settings = {self.read_string(): self.read_string() for _ in range(self.read_uint32())}
-        return Config(*identity, settings, node=os.environ.get(_NODE_VARIABLE, ""))
-
-    def read_step(self) -> Step:
-        """Decode the message in one loop, because the calls of read_string are a visible cost of a small step."""
-        body, offset, fields = self._body, self._offset, []
-        for _ in Message._fields:
-            start = offset + 4
-            offset = start + _UINT32.unpack_from(body, offset)[0]
-            fields.append(body[start:offset])
-        message_id, key, payload, stage, timer = fields
-        message = Message(
-            message_id.decode("utf-8", "surrogateescape"),
-            key.decode("utf-8", "surrogateescape"),
-            payload,
-            stage.decode("utf-8", "surrogateescape"),
-            timer.decode("utf-8", "surrogateescape"),
-        )
-        time_ns, seed, epoch, is_replay, record_count = _DETERMINANTS.unpack_from(body, offset)
-        self._offset = offset + _DETERMINANTS.size
-        records = [Record(self.read_bytes(), self.read_string()) for _ in range(record_count)] if record_count else ()
-        return Step(message, time_ns, seed, epoch, is_replay, records)
-
-
-def _encode_string(value: str) -> bytes:
-    encoded = value.encode("utf-8", "surrogateescape")
-    return _UINT32.pack(len(encoded)) + encoded
-
-
-def _encode_effects(effects: Effects, is_keyed: bool) -> list[bytes]:
-    parts = [_UINT32.pack(len(effects.outputs))]
-    for key, payload, stage in effects.outputs:
-        parts += _encode_string(stage) if stage else _ZERO, _encode_string(key), _UINT32.pack(len(payload)), payload
-    parts.append(_UINT32.pack(len(effects.timer_delays_ns)))
-    for name, delay_ns in effects.timer_delays_ns.items():
-        parts += _encode_string(name), _TIMER.pack(delay_ns or 0, delay_ns is None)
-    parts.append(_UINT32.pack(len(effects.records)))
-    for value, error in effects.records:
-        parts += _UINT32.pack(len(value)), value, _encode_string(error)
-    if is_keyed:
-        writes = effects.writes
-        parts.append(_UINT32.pack(len(writes)))
-        for name in writes if len(writes) < 2 else sorted(writes, key=lambda name: _encode_string(name)[4:]):
-            entry = writes[name]
-            header = _ENTRY_VALUE.pack(entry is not None, len(entry or b""))
-            parts += _encode_string(name) if name else _ZERO, header, entry or b""
-    return parts
 
 
 class _BodyReader(io.RawIOBase):
@@ -195,8 +103,8 @@ class _Server:
         frame_type, size = _HEADER.unpack(header)
         return frame_type, size
 
-    def _read_body(self) -> _Decoder:
-        return _Decoder(self._reader.read(self._read_header()[1]))
+    def _read_body(self) -> Decoder:
+        return Decoder(self._reader.read(self._read_header()[1]))
 
     def write_frame(self, frame_type: bytes, *body_parts: bytes | memoryview) -> None:
         self._write_parts(_HEADER.pack(frame_type, sum(map(len, body_parts))), body_parts)
@@ -212,7 +120,7 @@ class _Server:
         if self._is_request_incomplete:
             raise RuntimeError("an exception interrupted a read of keyed state, so the step cannot continue")
 
-    def _send_request(self, frame_type: bytes, *body_parts: bytes) -> _Decoder:
+    def _send_request(self, frame_type: bytes, *body_parts: bytes) -> Decoder:
         """Return the reply. It has no id, so an interrupted request fails the step, and SIGALRM is deferred."""
         self._check_requests_complete()
         with _defer_alarm():
@@ -223,9 +131,9 @@ class _Server:
         return reply
 
     def _request_values(self, keys: list[str], name: str) -> dict[str, bytes | None]:
-        encoded_name = _encode_string(name)
-        encoded_keys = encoded_name.join(map(_encode_string, keys))
-        reply = self._send_request(b"g", _UINT32.pack(len(keys)), encoded_keys, encoded_name)
+        encoded_name = encode_string(name)
+        encoded_keys = encoded_name.join(map(encode_string, keys))
+        reply = self._send_request(b"g", UINT32.pack(len(keys)), encoded_keys, encoded_name)
         return {key: reply.read_entry_value() for key in keys[: reply.read_uint32()]}
 
     def read_value(self, key: str, name: str) -> bytes | None:
@@ -238,10 +146,10 @@ class _Server:
         return self._prefetched_values[key]
 
     def list_names(self, key: str) -> list[str]:
-        reply = self._send_request(b"l", _encode_string(key))
+        reply = self._send_request(b"l", encode_string(key))
         return [reply.read_string() for _ in range(reply.read_uint32())]
 
-    def _run_batch(self, instance: Instance, request: _Decoder) -> None:
+    def _run_batch(self, instance: Instance, request: Decoder) -> None:
         timeout_ns, remaining_bytes = request.read_batch_limit() if self._version >= _LIMIT_VERSION else (0, 0)
         deadline_ns = time.monotonic_ns() + timeout_ns
         prefix_bytes = _RESULT_PREFIX_BYTES.get(self._version, 0)
@@ -260,14 +168,14 @@ class _Server:
             if VALUE_NAME in effects.writes:
                 self._prefetched_values[step.message.key] = effects.writes[VALUE_NAME]
             self._step_count += 1
-            parts = _encode_effects(effects, instance.is_keyed)
+            parts = encode_effects(effects, instance.is_keyed)
             size = sum(map(len, parts))
             remaining_bytes -= size
             may_end = timeout_ns > 0 and not instance.batch_results
             ends_batch = may_end and (remaining_bytes <= 0 or time.monotonic_ns() >= deadline_ns)
             if ends_batch:
                 self._later_steps.clear()
-            flags = self._keep_callbacks(effects) if effects.commit_callbacks else 0
+            flags = self._apply_flags(effects) if effects.commit_callbacks or effects.has_metadata else 0
             prefix = _RESULT_PREFIX.pack(self._step_count, flags | ends_batch)[:prefix_bytes]
             self._write_parts(_HEADER.pack(b"p", prefix_bytes + size) + prefix, parts)
             del effects, parts  # Frees the outputs before the next step runs.
@@ -281,16 +189,18 @@ class _Server:
         text = str(retry) or str(retry.__context__ or "the handler has requested a retry")
         text = redact_text(text)[:_MAX_RETRY_TEXT_LENGTH]  # The node would not recognize a truncated secret.
         encoded = text.encode("utf-8", "replace")
-        self.write_frame(b"w", _RETRY_PREFIX.pack(self._step_count, delay_ns), _UINT32.pack(len(encoded)), encoded)
+        self.write_frame(b"w", _RETRY_PREFIX.pack(self._step_count, delay_ns), UINT32.pack(len(encoded)), encoded)
 
-    def _keep_callbacks(self, effects: Effects) -> int:
-        """Return the flags of the result of the last step."""
+    def _apply_flags(self, effects: Effects) -> int:
+        """Return the flags of the result of the last step, and keep its callbacks."""
         if self._version < _LIMIT_VERSION:
-            raise RuntimeError(f"on_commit needs subprocess protocol {_LIMIT_VERSION}: upgrade the node")
-        self._commit_callbacks.append((self._step_count, effects.commit_callbacks))
-        return _HAS_CALLBACKS_FLAG
+            feature = "on_commit" if effects.commit_callbacks else "emit with event_time or headers"
+            raise RuntimeError(f"{feature} needs subprocess protocol {_LIMIT_VERSION}: upgrade the node")
+        if effects.commit_callbacks:
+            self._commit_callbacks.append((self._step_count, effects.commit_callbacks))
+        return _HAS_CALLBACKS_FLAG * bool(effects.commit_callbacks) | _HAS_METADATA_FLAG * effects.has_metadata
 
-    def _run_commit_callbacks(self, request: _Decoder) -> None:
+    def _run_commit_callbacks(self, request: Decoder) -> None:
         for committed_number in request.read_step_numbers():
             while self._commit_callbacks and self._commit_callbacks[0][0] <= committed_number:
                 step_number, callbacks = self._commit_callbacks.popleft()
@@ -310,7 +220,7 @@ class _Server:
     def answer_requests(self, definition: Definition) -> None:
         instance = Instance(definition, self._read_body().read_config(), self)
         traits = _TRAITS.pack(self._version, instance.is_stateless, instance.has_start)
-        traits += _encode_string(describe_runtime()) + bytes([instance.is_keyed])
+        traits += encode_string(describe_runtime()) + bytes([instance.is_keyed])
         if self._version > _UNNUMBERED_VERSION:
             traits += bytes([instance.has_random_initial_state])
         if self._version >= _LIMIT_VERSION:
@@ -322,9 +232,9 @@ class _Server:
         while True:
             frame_type, size = self._read_header()
             if frame_type == b"P":
-                self._run_batch(instance, _Decoder(self._reader.read(size)))
+                self._run_batch(instance, Decoder(self._reader.read(size)))
             elif frame_type == b"A":
-                self._run_commit_callbacks(_Decoder(self._reader.read(size)))
+                self._run_commit_callbacks(Decoder(self._reader.read(size)))
             elif frame_type == b"C":
                 instance.write_snapshot(_SnapshotWriter(self))
                 self.write_frame(b"k")
@@ -335,7 +245,7 @@ class _Server:
             elif frame_type == b"H":
                 is_partial = self._reader.read(size) or self._version == _UNNUMBERED_VERSION
                 checksum = instance.compute_partial_checksum() if is_partial else instance.compute_checksum()
-                self.write_frame(b"h", _UINT32.pack(checksum))
+                self.write_frame(b"h", UINT32.pack(checksum))
             else:
                 raise ValueError(f"unknown frame type {frame_type!r}")
 

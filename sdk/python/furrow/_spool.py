@@ -1,20 +1,22 @@
 """Hands messages to one node, which needs no other node to accept them, and uploads them once and in order."""
 
 import secrets
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 from furrow._connection import RETRYABLE_CODES, Connection, FurrowError
 from furrow._messages import (
-    MESSAGE_OVERHEAD_BYTES,
     PENDING_CALL_MESSAGE,
     Message,
     Position,
+    Publication,
+    Publications,
     draw_producer_name,
     encode_message,
     encode_messages,
     format_messages,
 )
+from furrow._metadata import EventTime
 from furrow._staging import StagedMessage, is_large
 
 DEFAULT_SPOOL_ADDRESS = "127.0.0.1:7401"
@@ -72,20 +74,34 @@ class SpoolProducer:
         """Ask the node how many of those messages three nodes have fsynced."""
         return int(self._send_request({}).get("acknowledgedCount", 0))
 
-    def spool(self, payload: bytes | str, key: str = "") -> None:
+    def spool(
+        self,
+        payload: bytes | str,
+        key: str = "",
+        *,
+        event_time: EventTime | None = None,
+        headers: Mapping[str, str] | None = None,
+    ) -> None:
         """Return when the message is fsynced on the node. See flush for the errors."""
-        self.spool_all([(key, payload)])
+        self.spool_all([Publication(key, payload, event_time, headers)])
 
-    def spool_all(self, messages: Iterable[tuple[str, bytes | str]]) -> None:
-        """Spool (key, payload) pairs in batches, and return when all are fsynced on the node."""
+    def spool_all(self, messages: Publications) -> None:
+        """Spool (key, payload) pairs or Publications in batches, and return when all are fsynced on the node."""
         self._check_outcome_known()
         self._remainder = encode_messages(messages)
         self.flush()
 
-    def enqueue(self, payload: bytes | str, key: str = "") -> None:
+    def enqueue(
+        self,
+        payload: bytes | str,
+        key: str = "",
+        *,
+        event_time: EventTime | None = None,
+        headers: Mapping[str, str] | None = None,
+    ) -> None:
         """Add a message to the next batch. It is known to be spooled only after flush, or the end of the with block."""
         self._check_outcome_known()
-        self._add_message(encode_message(key, payload))
+        self._add_message(encode_message(key, payload, event_time, headers))
 
     def _check_outcome_known(self) -> None:
         if self._is_outcome_unknown:
@@ -99,7 +115,7 @@ class SpoolProducer:
                 raise self._create_mismatch(position)
             return
         self._pending.append(message)
-        self._pending_bytes += len(message.key) + len(message.payload) + MESSAGE_OVERHEAD_BYTES
+        self._pending_bytes += message.count_bytes()
         if self._pending_bytes >= _BATCH_BYTES:
             self._send_pending()
 

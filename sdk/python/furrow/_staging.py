@@ -24,13 +24,13 @@ class StagedMessage:
 
     def __init__(self, message: Message, previous: Position, send_range: Callable[[dict[str, Any]], Any]) -> None:
         self._payload, self._previous, self._send_range = memoryview(message.payload), previous, send_range
-        self._key = message.key.decode()
+        self._key, self._metadata = message.key.decode(), message.metadata
         checksum = zlib.crc32(message.payload) ^ zlib.adler32(message.payload)
         self._name = {"size": len(message.payload), "checksum": checksum}
         self.replication_seconds = 0.0
 
     def format_messages(self) -> list[dict[str, Any]]:
-        return [{"key": self._key, "staged": self._name}]
+        return [{"key": self._key, "staged": self._name, **self._metadata}]
 
     def send_missing_ranges(self) -> bool:
         """Return whether the receiver lacked any."""

@@ -4,15 +4,18 @@ import os
 import time
 import uuid
 import warnings
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager
+from datetime import datetime
 from functools import cached_property
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from furrow._config_file import read_config_file
 from furrow._connection import Connection, FurrowError
-from furrow._local_consumer import LocalConsumer, LocalResult, decode_content
+from furrow._local_consumer import LocalConsumer, LocalResult, decode_content, decode_metadata
+from furrow._messages import Publication
+from furrow._metadata import NO_HEADERS
 from furrow._producer import Producer
 from furrow._spool import DEFAULT_SPOOL_ADDRESS, SpoolProducer
 
@@ -23,6 +26,7 @@ __all__ = [
     "LocalConsumer",
     "LocalResult",
     "Producer",
+    "Publication",
     "Result",
     "Secret",
     "SpoolProducer",
@@ -38,6 +42,8 @@ class Result(NamedTuple):
     stage: str
     partition: int
     sequence: int
+    event_time: datetime | None = None
+    headers: Mapping[str, str] = NO_HEADERS
 
 
 class Secret(NamedTuple):
@@ -123,8 +129,8 @@ def _get_id_prefix(result_id: str) -> str:
 
 
 def _decode_result(fields: dict[str, Any]) -> Result:
-    key, payload = decode_content(fields)
-    return Result(fields["id"], key, payload, fields["stage"], fields.get("partition", 0), int(fields["sequence"]))
+    (key, payload), partition, sequence = decode_content(fields), fields.get("partition", 0), int(fields["sequence"])
+    return Result(fields["id"], key, payload, fields["stage"], partition, sequence, *decode_metadata(fields))
 
 
 class Client:

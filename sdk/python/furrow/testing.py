@@ -2,12 +2,14 @@
 
 import io
 import random
+from collections.abc import Mapping
 from typing import Any
 
 from furrow._callbacks import run_callback
 from furrow._context import START_TIMER, Config, Effects, Message, Output, Step, encode_payload
 from furrow._instance import Instance
 from furrow._keyed import KeyedState
+from furrow._metadata import NO_HEADERS, EventTime, convert_event_time, copy_headers
 from furrow._task import Task
 
 
@@ -43,12 +45,21 @@ class Driver:
         """Return a keyed task's state under key. Changes to it are not stored."""
         return self._instance.open_keyed_state(key)
 
-    def process(self, payload: bytes | str, key: str = "", stage: str = "") -> list[Output]:
+    def process(
+        self,
+        payload: bytes | str,
+        key: str = "",
+        stage: str = "",
+        *,
+        event_time: EventTime | None = None,
+        headers: Mapping[str, str] | None = None,
+    ) -> list[Output]:
         """Run the timers that are due and then one message. If the handler raises, the state is rolled back.
 
         Otherwise the callbacks of Context.on_commit run at once.
         """
-        return self.advance_time(0) + self._run_step(Message(key=key, payload=encode_payload(payload), stage=stage))
+        metadata = convert_event_time(event_time), copy_headers(headers) or NO_HEADERS
+        return self.advance_time(0) + self._run_step(Message("", key, encode_payload(payload), stage, "", *metadata))
 
     def advance_time(self, seconds: float) -> list[Output]:
         """Run the timers that expire within seconds."""
@@ -125,4 +136,9 @@ class Driver:
                 self._deadlines_ns[key, name] = self._time_ns + delay_ns
         while effects.commit_callbacks:  # A replay has none, so the logged effects must not keep them.
             run_callback(effects.commit_callbacks.pop(0))
-        return effects.outputs
+        return [_inherit_metadata(output, message) for output in effects.outputs]
+
+
+def _inherit_metadata(output: Output, message: Message) -> Output:
+    headers = message.headers if output.headers is None else output.headers
+    return output._replace(event_time=output.event_time or message.event_time, headers=headers or None)

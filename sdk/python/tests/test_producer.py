@@ -24,7 +24,7 @@ class FakeConnection:
     def confirm_pipeline(self, *_: Any) -> Any:
         return {"id": "1"}
 
-    def call_procedure(self, procedure: str, request: dict[str, Any], extra_seconds: float = 0) -> Any:
+    def call_procedure(self, procedure: str, request: dict[str, Any], **options: object) -> Any:
         if procedure == "GetProducer":
             runs = [{"id": "1"}] * len(self.positions)
             return {"positions": self.positions, "runs": runs, "stage": "ingest", "groupIndex": 0}
@@ -130,7 +130,7 @@ class ProducerTest(unittest.TestCase):
         producer = Producer(connection, "survey", "", "camera", True)
         call_procedure, refusals = connection.call_procedure, [FurrowError("PRODUCER_MISMATCH", "run_id is too old")]
 
-        def call_one_partition(procedure: str, request: dict[str, Any], extra_seconds: float = 0) -> Any:
+        def call_one_partition(procedure: str, request: dict[str, Any], **options: object) -> Any:
             if procedure == "GetProducer" and request.get("partition") != compute_hash(b"plot") % 2:
                 raise FurrowError("UNAVAILABLE", "the other partition has no owner")
             if procedure == "Publish" and refusals:

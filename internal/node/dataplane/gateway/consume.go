@@ -28,6 +28,8 @@ type Result struct {
 	Sequence uint64
 	ID, Key  string
 	Payload  []byte
+	// Metadata is an encoding of package metadata.
+	Metadata []byte
 	// Epoch is the epoch of the instance that emitted the result.
 	Epoch uint64
 	// PayloadBytes, if not 0, is the size of a payload of which Payload is only the range at PayloadOffset. See RangeOptions.
@@ -47,7 +49,9 @@ type RangeOptions struct {
 }
 
 // Size returns the credit that the result uses until it is passed to Subscription.Release.
-func (r Result) Size() int { return steplog.Message{Key: r.Key, Payload: r.Payload}.Size() }
+func (r Result) Size() int {
+	return steplog.Message{Key: r.Key, Payload: r.Payload, Metadata: r.Metadata}.Size()
+}
 
 // FormatResultIDPrefix returns the ID of a task's results without their sequence number.
 func FormatResultIDPrefix(task ident.TaskID, output Output) string {
@@ -208,7 +212,7 @@ func (s *Subscription) receiveBatch(batch proxy.Batch) {
 		results := make([]Result, len(batch.Messages))
 		for index, message := range batch.Messages {
 			id := s.idPrefix.FormatID(message.Sequence, message.Epoch)
-			results[index] = Result{Sequence: message.Sequence, ID: id, Key: message.Key, Payload: message.Payload, Epoch: message.Epoch}
+			results[index] = Result{Sequence: message.Sequence, ID: id, Key: message.Key, Payload: message.Payload, Metadata: message.Metadata, Epoch: message.Epoch}
 			results[index].PayloadBytes, results[index].PayloadOffset = message.PayloadBytes, message.PayloadOffset
 		}
 		s.endSequence = max(s.endSequence, s.transfer.stream.EndSequence())

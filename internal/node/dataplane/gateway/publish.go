@@ -4,6 +4,7 @@ import (
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/model/producerhash"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
@@ -18,6 +19,9 @@ const requestBytes = 256 << 10
 type Message struct {
 	Key     string
 	Payload []byte
+	// Metadata and AgeMilliseconds are those of proxypb.Message.
+	Metadata        []byte
+	AgeMilliseconds uint64
 	// Staged, if not zero, replaces Payload by one that StageRange has sent. The message must be the only one of its call,
 	// which may fail with ErrLacksPayload.
 	Staged StagedPayload
@@ -182,13 +186,16 @@ func (g *Gateway) checkPublish(id ident.TaskID, producer string, firstSequence u
 	}
 	batchBytes := 0
 	for _, message := range messages {
-		batchBytes += len(message.Key) + len(message.Payload)
+		batchBytes += len(message.Key) + len(message.Metadata) + len(message.Payload)
 		isStaged := message.Staged != StagedPayload{}
 		if err := g.checkPayloadSize(len(message.Payload)+message.Staged.Size, isStaged); err != nil {
 			return err
 		}
 		if isStaged && (len(messages) > 1 || len(message.Payload) > 0 || message.Staged.Size <= 0) {
 			return errcode.New(errcode.InvalidArgument, "a staged message needs a size, no payload, and a request of its own")
+		}
+		if err := CheckMetadataSupport(g.control.State(), message); err != nil {
+			return err
 		}
 		if len(message.Key) > task.MaxKeyBytes {
 			return errcode.New(errcode.TooLarge, "key has %d bytes, limit %d", len(message.Key), task.MaxKeyBytes)
@@ -198,6 +205,14 @@ func (g *Gateway) checkPublish(id ident.TaskID, producer string, firstSequence u
 		return g.newQueueFullError()
 	}
 	return checkName("producer", producer)
+}
+
+// CheckMetadataSupport refuses an event time and headers while a member would drop them.
+func CheckMetadataSupport(state *controlstate.State, message Message) error {
+	if len(message.Metadata) > 0 && !state.HasProtocol4() {
+		return errcode.New(errcode.InvalidArgument, "an event time and headers need protocol version 4 on every node")
+	}
+	return nil
 }
 
 func (g *Gateway) newQueueFullError() error {
@@ -228,7 +243,7 @@ func splitMessages(producer string, firstSequence uint64, previousHash *uint64, 
 	publishes := []*proxypb.Publish{current}
 	currentBytes := 0
 	for _, message := range messages {
-		size := steplog.Message{Key: message.Key, Payload: message.Payload}.Size()
+		size := steplog.Message{Key: message.Key, Payload: message.Payload, Metadata: message.Metadata}.Size()
 		if currentBytes > 0 && currentBytes+size > requestBytes {
 			current, currentBytes = continuePublish(current), 0
 			publishes = append(publishes, current)
@@ -236,6 +251,7 @@ func splitMessages(producer string, firstSequence uint64, previousHash *uint64, 
 		current.Messages = append(current.Messages, &proxypb.Message{
 			Key: []byte(message.Key), Payload: message.Payload, ClientHash: message.ClientHash, ClientSequence: message.ClientSequence,
 			Destination: message.Destination, StagedBytes: uint32(message.Staged.Size), StagedChecksum: message.Staged.Checksum,
+			Metadata: message.Metadata, AgeMs: message.AgeMilliseconds,
 		})
 		currentBytes += size
 	}

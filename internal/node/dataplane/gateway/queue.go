@@ -198,6 +198,9 @@ func (q *requestQueue) sendRequest(r *request) {
 	if publish := r.content.GetPublish(); publish != nil {
 		publish.IsOldest, publish.AcknowledgedSequence = q.sentCount == 0, q.acknowledgedSequence
 		publish.AcknowledgedStartIndex = q.acknowledgedStartIndex
+		if waited := q.gateway.env.Clock.Now() - r.startTime; waited >= time.Millisecond && q.gateway.control.State().FindMaxTTL(q.task.Pipeline()) > 0 {
+			publish.WaitedMs = uint64(waited.Milliseconds())
+		}
 	}
 	r.mayBeOvertaken = r.bytes > maxOrderedBytes
 	if !r.mayBeOvertaken && r.content.GetReadState() == nil || r.content.Id == 0 || r.location != q.location {

@@ -3,9 +3,11 @@ package ingress
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/metadata"
 	"furrow.example/furrow/internal/model/producerhash"
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
@@ -64,7 +66,10 @@ func (p *ProducerTable) acceptPublish(c *request.Call, publish *proxypb.Publish)
 			last.FirstRunId = min(publish.RunId, startIndex)
 			last.StartIndex, last.Incarnation = startIndex, state.GetNextIncarnation(publish.Producer)
 		}
-		published := &steplogpb.Published{Producer: last, Key: message.Key, Payload: message.Payload, Stage: message.Destination}
+		published := &steplogpb.Published{Producer: last, Key: message.Key, Payload: message.Payload, Stage: message.Destination, Metadata: message.Metadata}
+		if p.Env.MaxTTL > 0 {
+			published.Metadata = metadata.AddOrigin(message.Metadata, p.Env.Clock.Now()-time.Duration(message.AgeMs+publish.WaitedMs)*time.Millisecond)
+		}
 		queued := &queuedMessage{published: published, startIndex: startIndex}
 		p.messages = append(p.messages, queued)
 		p.newest[publish.Producer] = queued

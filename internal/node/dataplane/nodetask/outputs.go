@@ -3,9 +3,11 @@ package nodetask
 import (
 	"math"
 	"slices"
+	"time"
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/metadata"
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/dataplane/proxy"
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
@@ -29,6 +31,8 @@ type outputs struct {
 	pending                  []*readerOutputs
 	addedIndex, spooledIndex uint64
 	checkpointIndex          uint64
+	// clock is the last value of the log's age clock up to addedIndex.
+	clock time.Duration
 }
 
 type readerOutputs struct {
@@ -46,6 +50,7 @@ func newOutputs(owner *run) *outputs {
 // addRecord follows the commit of record.
 func (o *outputs) addRecord(record steplog.Record) {
 	o.addedIndex = max(o.addedIndex, record.LastIndex)
+	o.clock = max(o.clock, time.Duration(record.GetClockMs())*time.Millisecond)
 	emitted, position := record.GetStep().GetOutputs(), record.Index<<outputIndexBits
 	addStep := func(step *steplogpb.Step, outputCount int) {
 		isUncertain := o.classifyStep(step, record.LastIndex)
@@ -83,8 +88,12 @@ func (o *outputs) classifyStep(step *steplogpb.Step, logIndex uint64) (isUncerta
 // routeOutput uploads an output once for all replicated readers. It names one only if the handler has chosen that among several.
 func (o *outputs) routeOutput(output *steplogpb.Output, position uint64, isUncertain bool) {
 	env, isUploaded := o.run.Env, false
+	content, origin, hasAge := metadata.CutOrigin(output.Metadata)
 	for _, route := range output.Routes {
-		added, reader := &proxypb.Message{Key: output.Key, Payload: output.Payload}, ""
+		added, reader := &proxypb.Message{Key: output.Key, Payload: output.Payload, Metadata: content}, ""
+		if hasAge {
+			added.AgeMs = uint64(max(0, o.clock-origin).Milliseconds())
+		}
 		if edge := steplog.Edge(route.Edge); edge == steplog.DeadLetterEdge {
 			added.Destination = ident.DeadLetterDestination
 		} else if index := edge.Consumer(env.ID.Pipeline()).StageIndex(); !edge.IsClientEdge() && index < len(env.Pipeline.Spec.Stages) {

@@ -3,6 +3,7 @@ package nodetask
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
@@ -108,6 +109,7 @@ func (r *run) connectParts(history *steplog.History, spooled *outputs) {
 	env, feed := r.Env, r.task.feed
 	r.parts = &parts{outputs: spooled}
 	r.appender = steplog.NewAppender(r.Clock, r.log, history, spooled.addRecord)
+	r.appender.GetMaxTTL = func() time.Duration { return r.MaxTTL }
 	keyed := keyedstate.NewStore(r.directory, r.log, r.appender, r.reportDataLoss)
 	r.router = rescale.NewRouter(rescale.Config{Env: env, Appender: r.appender, SetReadable: func([]ident.TaskID) {}})
 	r.retention = retention.NewController(retention.Config{

@@ -31,6 +31,7 @@ func (t *task) getStatus() *furrowv1.NodeTaskStatus {
 	}
 	state := t.run.appender.State()
 	status.InputCount, status.OutputCount, status.TimerCount = state.InputCount(), state.OutputCount(), uint64(state.CountTimers())
+	status.ExpiredCount = state.ExpiredCount()
 	var code taskstatus.Status
 	t.run.code.AddStatus(&code)
 	status.Kind = code.FindKind(t.definition.Revision)

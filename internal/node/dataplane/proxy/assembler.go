@@ -121,5 +121,5 @@ func (a *assembler) readMessages(reference *proxypb.Part) []steplog.Message {
 
 func decodePart(part *proxypb.Part) steplog.Message {
 	position := steplog.Position{Sequence: part.Sequence, Index: part.Index, Epoch: part.Epoch}
-	return steplog.Message{Position: position, Key: string(part.Key), Payload: part.Payload, IsControl: part.IsControl}
+	return steplog.Message{Position: position, Key: string(part.Key), Payload: part.Payload, Metadata: part.Metadata, IsControl: part.IsControl}
 }

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
@@ -54,6 +55,7 @@ type input struct {
 	hasGap              bool
 	refusal             error
 	isReady, isReadable bool
+	clockOffset         time.Duration
 }
 
 // Input is a message with its origin.
@@ -61,6 +63,8 @@ type Input struct {
 	steplog.Message
 	Upstream ident.TaskID
 	ID       string
+	// ClockOffset converts the origin in Metadata to this node's monotonic time. The result is never too early.
+	ClockOffset time.Duration
 }
 
 // NewInbox returns the Inbox of consumer. It receives nothing before the first Seek.
@@ -171,7 +175,7 @@ func (b *Inbox) TakeFrom(upstream ident.TaskID) (Input, bool) {
 	message, byteCount := in.buffer.pop(1)
 	in.position = message.Position
 	in.subscription.GrantCredit(byteCount)
-	return Input{Message: message, Upstream: upstream, ID: in.idPrefix.FormatID(message.Sequence, message.Epoch)}, true
+	return Input{Message: message, Upstream: upstream, ID: in.idPrefix.FormatID(message.Sequence, message.Epoch), ClockOffset: in.clockOffset}, true
 }
 
 // IsExhausted reports whether every message that an upstream task is known to have committed was taken.
@@ -297,6 +301,9 @@ func (b *Inbox) Close() {
 
 func (b *Inbox) receiveBatch(in *input, batch Batch) {
 	in.refusal = batch.Err
+	if batch.Clock != 0 {
+		in.clockOffset = b.proxy.env.Clock.Now() - batch.Clock
+	}
 	if batch.Retention != nil {
 		in.retention = batch.Retention
 	}

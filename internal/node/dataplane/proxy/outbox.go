@@ -25,6 +25,9 @@ type Log interface {
 // Outbox serves the subscriptions to one task that this node owns, and trims the task's log. It needs only the log,
 // so it works while the task's code is still starting or replaying.
 type Outbox struct {
+	// ReadAgeClock, if not nil, is that of the task's steplog.Appender.
+	ReadAgeClock func() uint64
+
 	proxy *Proxy
 	task  ident.TaskID
 	// epoch is that of the assignment. The log may create its entries in a lower one.

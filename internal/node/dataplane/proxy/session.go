@@ -204,6 +204,9 @@ func (s *session) buildDelivery() *proxypb.Delivery {
 	for end := s.sentBytes + s.computeDeliveryBytes(); s.hasSendableMessage() && s.sentBytes < end; {
 		delivery.Parts = append(delivery.Parts, s.takePart())
 	}
+	if len(delivery.Parts) > 0 && s.outbox.ReadAgeClock != nil {
+		delivery.ClockMs = s.outbox.ReadAgeClock()
+	}
 	if len(delivery.Parts) > 0 || delivery.TrimmedSequence != 0 || delivery.IsFinal && !delivery.NeedsProgress {
 		s.requiredCount = s.deliveryCount + 1
 		delivery.NeedsProgress = delivery.NeedsProgress || s.hasCreditedMessage() && !s.hasSendableMessage()
@@ -229,11 +232,11 @@ func (s *session) takePart() *proxypb.Part {
 
 	payloadBytes, rangeBytes := message.CountPayloadBytes(), s.fillRange(part, message)
 	if s.payloadOffset == 0 {
-		part.Key = []byte(message.Key)
+		part.Key, part.Metadata = []byte(message.Key), message.Metadata
 		s.sentBytes += uint64(message.Size() - payloadBytes)
 	}
 	if rangeBytes < payloadBytes && s.hasRanges() {
-		part.Key, part.PayloadBytes = []byte(message.Key), uint32(payloadBytes)
+		part.Key, part.Metadata, part.PayloadBytes = []byte(message.Key), message.Metadata, uint32(payloadBytes)
 	}
 	part.PayloadOffset = uint64(s.payloadOffset)
 	s.sentBytes += uint64(rangeBytes)

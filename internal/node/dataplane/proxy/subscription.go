@@ -26,6 +26,8 @@ type Batch struct {
 	TrimmedSequence uint64
 	// Messages continues the earlier batches without a gap.
 	Messages []steplog.Message
+	// Clock, if not 0, is the present value of the clock to which the origins of the messages refer.
+	Clock time.Duration
 	// Retention is not nil if the producing task waits for a release.
 	Retention *proxypb.Retention
 	// Err means that the owner has refused the subscription. The task's next owner is asked again.
@@ -242,7 +244,7 @@ func (s *Subscription) handleDelivery(delivery *proxypb.Delivery) {
 }
 
 func (s *Subscription) acceptDelivery(delivery *proxypb.Delivery) {
-	batch := Batch{Retention: delivery.Retention, Err: DecodeError(delivery.Error)}
+	batch := Batch{Retention: delivery.Retention, Err: DecodeError(delivery.Error), Clock: time.Duration(delivery.ClockMs) * time.Millisecond}
 	s.endSequence, s.isEndKnown = max(s.endSequence, delivery.GetEndSequence()), delivery.EndSequence != nil
 	s.isEndFinal = s.isEndFinal || delivery.IsFinal
 	if delivery.TrimmedSequence > s.assembler.position.Sequence {

@@ -46,6 +46,7 @@ func newRunningTask(owned *ownedTask, history *steplog.History) *runningTask {
 	env, reportDataLoss, queueOperation := t.Env, t.supervisor.ReportDataLoss, t.node.operations.queueOperation
 	t.appender = steplog.NewAppender(t.Clock, t.log, history, t.deliverRecord)
 	t.appender.HasProtocol4 = func() bool { return t.Control.State().HasProtocol4() }
+	t.appender.GetMaxTTL, t.outbox.ReadAgeClock = func() time.Duration { return t.MaxTTL }, t.appender.ReadAgeClock
 	t.keyed = keyedstate.NewStore(t.directory, t.log, t.appender, reportDataLoss)
 	t.router = rescale.NewRouter(rescale.Config{Env: env, Appender: t.appender, SetReadable: t.inbox.SetReadable})
 	t.producers = ingress.NewProducerTable(ingress.Config{

@@ -106,7 +106,7 @@ func (t *runningTask) addStatus(status *taskstatus.Status) {
 	state := t.appender.State()
 	status.HasCounts, status.InputCount, status.OutputCount = true, state.InputCount(), state.OutputCount()
 	status.DeadLetterCount, status.Consumers = state.Output(steplog.DeadLetterEdge).Sequence, t.cursors.ListConsumers()
-	status.RecoveryTime, status.TimerCount = t.recoveryTime, uint64(state.CountTimers())
+	status.RecoveryTime, status.TimerCount, status.ExpiredCount = t.recoveryTime, uint64(state.CountTimers()), state.ExpiredCount()
 	status.BacklogCount += t.inbox.CountTakenAfter(state.CopyInputs()) + uint64(t.producers.CountQueued())
 	if t.code.AddStatus(status); t.router.HasEnded() { // A takeover leaves the inbox at the last checkpoint, because an ended task replays no step.
 		status.BacklogCount = 0

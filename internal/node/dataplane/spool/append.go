@@ -162,6 +162,11 @@ func (s *Service) buildBatches(request Request, producer *spoolpb.Producer) (bat
 	if len(request.Messages) == 0 {
 		return nil, nil
 	}
+	for _, message := range request.Messages {
+		if err := gateway.CheckMetadataSupport(s.control.State(), message); err != nil {
+			return nil, err
+		}
+	}
 	start, err := findRequestStart(request, producer)
 	if err != nil {
 		return nil, err
@@ -180,7 +185,7 @@ func (s *Service) buildBatches(request Request, producer *spoolpb.Producer) (bat
 
 	added := make([]*proxypb.Message, len(request.Messages)-int(repeatedCount))
 	for index, message := range request.Messages[repeatedCount:] {
-		added[index] = &proxypb.Message{Key: []byte(message.Key), Payload: message.Payload}
+		added[index] = encodeMessage(message)
 	}
 	batches = s.splitIntoBatches(request.getTarget(), added)
 	for _, batch := range batches {
@@ -190,6 +195,10 @@ func (s *Service) buildBatches(request Request, producer *spoolpb.Producer) (bat
 		request.labelBatch(batch, start, current)
 	}
 	return batches, nil
+}
+
+func encodeMessage(message gateway.Message) *proxypb.Message {
+	return &proxypb.Message{Key: []byte(message.Key), Payload: message.Payload, Metadata: message.Metadata, AgeMs: message.AgeMilliseconds}
 }
 
 // labelBatch names the producer of a batch that ends at end. The request follows start.
@@ -205,7 +214,7 @@ func (s *Service) newMismatchError(request Request, repeated, stored position) e
 
 // splitIntoBatches returns batches without a producer.
 func (s *Service) splitIntoBatches(target *spoolpb.Target, messages []*proxypb.Message) (batches []*spoolpb.Batch) {
-	baseWeight := s.selectBaseWeight(target)
+	baseWeight, clockMilliseconds := s.selectBaseWeight(target), s.startAging(target)
 	for len(messages) > 0 {
 		count, batchWeight := 1, measureWeight(messages[0], baseWeight)
 		for ; count < len(messages) && batchWeight+measureWeight(messages[count], baseWeight) <= maxBatchWeightBytes; count++ {
@@ -213,6 +222,7 @@ func (s *Service) splitIntoBatches(target *spoolpb.Target, messages []*proxypb.M
 		}
 		batches = append(batches, &spoolpb.Batch{
 			Target: target, Incarnation: s.env.Self.Incarnation, UnixMilliseconds: s.env.Clock.WallTime().UnixMilli(), Messages: messages[:count:count],
+			ClockMs: clockMilliseconds,
 		})
 		messages = messages[count:]
 	}
@@ -243,7 +253,7 @@ func (s *Service) selectBaseWeight(target *spoolpb.Target) int {
 }
 
 func measureWeight(message *proxypb.Message, baseWeight int) int64 {
-	return int64(len(message.Key) + len(message.Payload) + int(message.StagedBytes) + baseWeight)
+	return int64(len(message.Key) + len(message.Metadata) + len(message.Payload) + int(message.StagedBytes) + baseWeight)
 }
 
 // checkSpace leaves the end of the disk to the working sets of logs, and to the steps that upload the largest message.

@@ -2,8 +2,10 @@ package spool
 
 import (
 	"slices"
+	"time"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/metadata"
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/spool/spoolpb"
@@ -217,7 +219,10 @@ func (f *Feed) readNextBatch(input *spool) bool {
 		r.position, r.sequence = number<<indexBits+uint64(firstIndex+index+1), r.sequence+1
 		// The run that spooled the message is a part of its id, which is therefore new after a rollback.
 		producers[index] = steplogpb.Producer{Name: r.name, Sequence: r.sequence, Incarnation: batch.Incarnation, SpoolPosition: r.position}
-		published[index] = steplogpb.Published{Producer: &producers[index], Key: message.Key, Payload: message.Payload, Stage: sender}
+		published[index] = steplogpb.Published{Producer: &producers[index], Key: message.Key, Payload: message.Payload, Stage: sender, Metadata: message.Metadata}
+		if batch.ClockMs != 0 {
+			published[index].Metadata = metadata.AddOrigin(message.Metadata, input.env.Clock.Now()-time.Duration(input.measureAge(batch, message))*time.Millisecond)
+		}
 		f.queue = append(f.queue, &published[index])
 	}
 	return true

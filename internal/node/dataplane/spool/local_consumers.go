@@ -32,6 +32,8 @@ type LocalConsumer struct {
 type LocalResult struct {
 	ID, Key string
 	Payload []byte
+	// Metadata is an encoding of package metadata.
+	Metadata []byte
 }
 
 // localRead is a call of FetchLocal.
@@ -214,7 +216,7 @@ func (s *spool) readResults(read *localRead, cursor *spoolpb.Cursor) (results []
 		for index, message := range batch.GetMessages() {
 			position := start + uint64(index)
 			if position >= read.position && len(results) < read.maxCount && isDeadLetter(message) == read.consumer.IsDeadLetters {
-				results = append(results, LocalResult{ID: prefix + strconv.FormatUint(position+1, 10), Key: string(message.Key), Payload: message.Payload})
+				results = append(results, LocalResult{ID: prefix + strconv.FormatUint(position+1, 10), Key: string(message.Key), Payload: message.Payload, Metadata: message.Metadata})
 			}
 		}
 		read.position, byteCount = start+1<<indexBits, byteCount+int(next.bytes)

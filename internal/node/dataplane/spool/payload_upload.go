@@ -54,8 +54,9 @@ func (s *session) addMessage(previous position, message *proxypb.Message) positi
 }
 
 // describeMessage returns a message of the batch that was read last, as the gateway takes it.
-func (s *session) describeMessage(message *proxypb.Message) gateway.Message {
-	described := gateway.Message{Key: string(message.Key), Payload: message.Payload, Destination: message.Destination}
+func (s *session) describeMessage(batch *spoolpb.Batch, message *proxypb.Message) gateway.Message {
+	described := gateway.Message{Key: string(message.Key), Payload: message.Payload, Destination: message.Destination, Metadata: message.Metadata}
+	described.AgeMilliseconds = s.spool.measureAge(batch, message)
 	if message.StagedBytes != 0 {
 		described.Staged, described.ReadAt = gateway.StagedPayload{Size: int(message.StagedBytes), Checksum: message.StagedChecksum}, s.hashed.readAt
 	}

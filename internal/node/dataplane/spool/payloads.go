@@ -65,9 +65,8 @@ func (s *Service) detachPayload(batch *spoolpb.Batch) {
 	for index, chunk := range slices.Collect(slices.Chunk(message.Payload, chunkBytes)) {
 		s.env.Store.Put(namePayloadStream(batch.PayloadId), uint64(index), chunk)
 	}
-	batch.Messages = []*proxypb.Message{{
-		Key: message.Key, Destination: message.Destination, StagedBytes: uint32(len(message.Payload)), StagedChecksum: producerhash.ComputeChecksum(message.Payload),
-	}}
+	batch.Messages = []*proxypb.Message{copyWithoutPayload(message)}
+	batch.Messages[0].StagedBytes, batch.Messages[0].StagedChecksum = uint32(len(message.Payload)), producerhash.ComputeChecksum(message.Payload)
 }
 
 // handlePayloadDamage tells the producer of each batch that names the payload. A client stages an incomplete one again.

@@ -52,6 +52,7 @@ type Service struct {
 	hasJoined bool
 	markAlarm *platform.Alarm
 	runs      runTable
+	ageClock  ageClock
 	// initialSources holds the first task of each used source stage when this run joined. Any other is newer than this run.
 	initialSources []ident.TaskID
 	// usedTargets holds the names of the stages for which a producer has called this node, by their index in usedTargetStream.
@@ -82,6 +83,7 @@ func New(env platform.Env, control Control, gateway *gateway.Gateway, limitBytes
 	s := &Service{env: env, control: control, gateway: gateway, spools: map[uint64]*spool{}, usage: Usage{LimitBytes: limitBytes}}
 	s.usedTargets = map[uint64]*spoolpb.Target{}
 	s.progressAlarm = platform.NewAlarm(env.Clock, s.announceProgress)
+	s.ageClock = ageClock{clock: env.Clock, alarm: platform.NewAlarm(env.Clock, s.storeAgeClock)}
 	s.loadDamageCount()
 	s.payloadReferences, s.payloadAlarm, s.stagings = map[uint64]int64{}, platform.NewAlarm(env.Clock, s.deleteUnusedPayloads), map[string]*staging{}
 	s.checkDisk(s.loadSpools())

@@ -183,7 +183,7 @@ func (s *session) sendGroup() error {
 			if s.sent[partition].sequence <= s.stored[partition].sequence {
 				starts[partition] = s.sent[partition]
 			} else {
-				messages[partition] = append(messages[partition], client.labelMessage(s.describeMessage(message), index))
+				messages[partition] = append(messages[partition], client.labelMessage(s.describeMessage(batch.content, message), index))
 			}
 		}
 		if batch.content != nil {

@@ -126,7 +126,9 @@ func (s *Service) buildStagedBatch(request Request, start, stored position) (bat
 	case stored != start:
 		return nil, s.newMismatchError(request, end, stored)
 	}
-	batches = s.splitIntoBatches(request.getTarget(), []*proxypb.Message{{Key: []byte(message.Key), StagedBytes: uint32(staged.Size), StagedChecksum: staged.Checksum}})
+	added := encodeMessage(message)
+	added.StagedBytes, added.StagedChecksum = uint32(staged.Size), staged.Checksum
+	batches = s.splitIntoBatches(request.getTarget(), []*proxypb.Message{added})
 	batches[0].PayloadId = staged.payloadID
 	request.labelBatch(batches[0], start, end)
 	return batches, nil

@@ -90,10 +90,14 @@ func (s *spool) writeBatch(number uint64, batch *spoolpb.Batch) {
 		for offset, chunk := range slices.Collect(slices.Chunk(first.Payload, chunkBytes)) {
 			s.env.Store.Put(stream, index+1+uint64(offset), chunk)
 		}
-		batch.Messages, batch.ExternalPayloadBytes = []*proxypb.Message{{Key: first.Key, Destination: first.Destination}}, uint32(len(first.Payload))
+		batch.Messages, batch.ExternalPayloadBytes = []*proxypb.Message{copyWithoutPayload(first)}, uint32(len(first.Payload))
 	}
 	s.env.Store.Put(stream, index, platform.Encode(batch))
 	s.addBatch(number, batch)
+}
+
+func copyWithoutPayload(message *proxypb.Message) *proxypb.Message {
+	return &proxypb.Message{Key: message.Key, Destination: message.Destination, Metadata: message.Metadata, AgeMs: message.AgeMs}
 }
 
 // readBatch returns nil if any record of the batch is damaged. It does not read a payload that has its own stream.
@@ -144,6 +148,7 @@ func (s *Service) loadSpool(id uint64) (writer ident.Member) {
 	default:
 		state.FormatVersion = formatVersion
 		loaded := s.addSpool(id, state)
+		s.ageClock.resume(state.ClockMs)
 		loaded.loadProducers()
 		loaded.loadBatches()
 		loaded.markSequenceGaps()
@@ -178,6 +183,7 @@ func (s *spool) loadBatches() {
 		if batch != nil && !s.state.IsClosed {
 			s.advanceProducer(batch.Producer)
 		}
+		s.ageClock.resume(batch.GetClockMs())
 		s.addBatch(number, batch)
 		if s.state.Target == nil {
 			s.state.Target = batch.GetTarget()

@@ -12,6 +12,7 @@ import (
 
 	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/metadata"
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/dataplane/proxy"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
@@ -28,11 +29,16 @@ func DecodeInput(pipeline *furrowv1.PipelineSpec, input proxy.Input) (message ta
 			control.Reset()
 		}
 		if forwarded := control.GetForwarded(); forwarded != nil {
-			return task.Message{ID: forwarded.Id, Key: input.Key, Payload: forwarded.Payload, Stage: forwarded.Stage}, nil
+			return addMetadata(task.Message{ID: forwarded.Id, Key: input.Key, Payload: forwarded.Payload, Stage: forwarded.Stage}, input.Metadata), nil
 		}
 	}
 	stageName := spec.GetDefinedName(pipeline.Stages[input.Upstream.StageIndex()])
-	return task.Message{ID: input.ID, Key: input.Key, Payload: input.Payload, Stage: stageName}, control
+	return addMetadata(task.Message{ID: input.ID, Key: input.Key, Payload: input.Payload, Stage: stageName}, input.Metadata), control
+}
+
+func addMetadata(message task.Message, encoded []byte) task.Message {
+	message.EventTime, message.Headers = metadata.Decode(encoded)
+	return message
 }
 
 // NewPublishedMessage returns a message to the task whose id has the text taskName. Its own id includes the running hash,
@@ -48,7 +54,7 @@ func NewPublishedMessage(taskName string, published *steplogpb.Published) task.M
 		suffix = strconv.AppendUint(append(suffix, '-'), producer.GetIncarnation(), 10)
 	}
 	id := taskName + "/published/" + producer.GetName() + "/" + string(suffix)
-	return task.Message{ID: id, Key: string(published.Key), Payload: published.Payload, Stage: published.Stage}
+	return addMetadata(task.Message{ID: id, Key: string(published.Key), Payload: published.Payload, Stage: published.Stage}, published.Metadata)
 }
 
 // NewTimerMessage returns the message with which a timer of the task expires.
@@ -59,7 +65,7 @@ func NewTimerMessage(id ident.TaskID, timer *steplogpb.Timer) task.Message {
 
 // GetMessageSize returns the bytes that message counts for in limits.
 func GetMessageSize(message task.Message) int {
-	return steplog.Message{Key: message.Key, Payload: message.Payload}.Size()
+	return steplog.Message{Key: message.Key, Payload: message.Payload}.Size() + metadata.MeasureHeaders(message.Headers)
 }
 
 // DecodeStep returns the call that replays a logged step.

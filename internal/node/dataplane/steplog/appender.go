@@ -1,6 +1,8 @@
 package steplog
 
 import (
+	"time"
+
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 	"furrow.example/furrow/internal/platform"
 )
@@ -23,10 +25,13 @@ type Log interface {
 type Appender struct {
 	// HasProtocol4, if not nil, reports whether all nodes can use the small fragments of a large payload.
 	HasProtocol4 func() bool
+	// GetMaxTTL, if not nil, returns the longest ttl of the pipeline, or 0.
+	GetMaxTTL func() time.Duration
 
 	log        Log
 	epoch      uint64
 	timerClock timerClock
+	ageClock   ageClock
 	// isOpen means that the log has completed its failover.
 	isOpen bool
 	state  *State
@@ -85,6 +90,7 @@ func NewAppender(clock platform.Clock, log Log, history *History, onCommit func(
 	}
 	a.prefix, history.prefix = history.prefix, InputPrefix{}
 	a.startTimerClock(clock)
+	a.startAgeClock(clock)
 	return a
 }
 
@@ -117,6 +123,7 @@ func (a *Appender) AppendBatch(content *steplogpb.Record, onApply func(Record)) 
 	a.assertRecord(content)
 	if content.Step != nil || content.Checkpoint != nil {
 		a.addElapsedTime(content)
+		a.addAgeClock(content)
 	}
 	if content.Checkpoint != nil {
 		content.Checkpoint.State = a.state.encode()

@@ -111,6 +111,8 @@ type Message struct {
 	Position
 	Key     string
 	Payload []byte
+	// Metadata is an encoding of package metadata.
+	Metadata []byte
 	// Stored is not nil if Payload was left in the log.
 	Stored *StoredPayload
 	// PayloadBytes, if not 0, is the size of a payload of which Payload is only the range at PayloadOffset.
@@ -120,7 +122,9 @@ type Message struct {
 }
 
 // Size returns the bytes that the message counts for in queues and credits.
-func (m Message) Size() int { return len(m.Key) + m.CountPayloadBytes() + MessageOverheadBytes }
+func (m Message) Size() int {
+	return len(m.Key) + len(m.Metadata) + m.CountPayloadBytes() + MessageOverheadBytes
+}
 
 // CountPayloadBytes returns the size of Payload, or of the stored one.
 func (m Message) CountPayloadBytes() int {

@@ -27,7 +27,7 @@ func (r Record) Messages(yield func(Edge, Message) bool) {
 		key, stored := string(output.Key), r.stored[output]
 		for _, route := range output.Routes {
 			position := Position{Sequence: route.Sequence, Index: r.Index, Epoch: r.Epoch}
-			if !yield(Edge(route.Edge), Message{Position: position, Key: key, Payload: output.Payload, Stored: stored, IsControl: output.IsControl}) {
+			if !yield(Edge(route.Edge), Message{Position: position, Key: key, Payload: output.Payload, Metadata: output.Metadata, Stored: stored, IsControl: output.IsControl}) {
 				return
 			}
 		}

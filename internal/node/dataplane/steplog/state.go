@@ -32,6 +32,8 @@ type State struct {
 	hasStarted              bool
 	inputCount, outputCount uint64
 	keyedStartIndex         uint64
+	expiredCount            uint64
+	clockMilliseconds       uint64
 
 	tokenIncrement, tokenIndex uint64
 	stableBallot               uint64
@@ -90,6 +92,9 @@ func (s *State) InputCount() uint64 { return s.inputCount }
 // OutputCount returns the number of messages that the task has emitted.
 func (s *State) OutputCount() uint64 { return s.outputCount }
 
+// ExpiredCount returns the number of consumed messages that were skipped because of their age.
+func (s *State) ExpiredCount() uint64 { return s.expiredCount }
+
 // KeyedStartIndex returns the log index from which the records define the task's keyed state, or 0 if it never had any.
 func (s *State) KeyedStartIndex() uint64 { return s.keyedStartIndex }
 
@@ -121,6 +126,7 @@ func (s *State) apply(record Record) {
 	if record.TokenIncrement != 0 {
 		s.tokenIncrement, s.tokenIndex = record.TokenIncrement, record.Index
 	}
+	s.clockMilliseconds = max(s.clockMilliseconds, record.ClockMs)
 	s.stableBallot = max(s.stableBallot, record.StableBallot)
 	s.reportedVersion = max(s.reportedVersion, record.ReportedVersion)
 	if s.keyedStartIndex = max(s.keyedStartIndex, record.KeyedStartIndex); s.keyedStartIndex == 0 && len(record.KeyedWrites) > 0 {
@@ -159,6 +165,9 @@ func (s *State) applyStep(record Record) {
 	}
 	delete(s.failures, step.RetriedMessageId)
 	s.inputCount += uint64(step.SourceInputCount)
+	if step.IsExpired {
+		s.expiredCount++
+	}
 	switch input := step.Input.(type) {
 	case *steplogpb.Step_Upstream:
 		if !step.HasControlInput {
@@ -183,7 +192,7 @@ func (s *State) applyStep(record Record) {
 			s.recordGenerationStart(Edge(route.Edge), position)
 			s.outputs[Edge(route.Edge)] = position
 			if Edge(route.Edge) == DeadLetterEdge && route.Sequence == s.FindReleased(DeadLetterEdge).Sequence+1 {
-				s.deadLetters.add(Message{Position: position, Key: string(output.Key), Payload: output.Payload, Stored: record.stored[output]})
+				s.deadLetters.add(Message{Position: position, Key: string(output.Key), Payload: output.Payload, Metadata: output.Metadata, Stored: record.stored[output]})
 			}
 		}
 	}

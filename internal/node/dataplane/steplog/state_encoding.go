@@ -37,6 +37,8 @@ func (s *State) encode() *steplogpb.State {
 		StableBallot:          s.stableBallot,
 		CodeKind:              s.codeKind,
 		ReportedVersion:       s.reportedVersion,
+		ExpiredCount:          s.expiredCount,
+		ClockMs:               s.clockMilliseconds,
 	}
 	for _, upstream := range slices.Sorted(maps.Keys(s.inputs)) {
 		encoded.Inputs = append(encoded.Inputs,
@@ -49,7 +51,7 @@ func (s *State) encode() *steplogpb.State {
 		})
 	}
 	for _, message := range s.deadLetters.messages {
-		deadLetter := &steplogpb.DeadLetter{Position: message.Encode(), Key: []byte(message.Key), Payload: message.Payload}
+		deadLetter := &steplogpb.DeadLetter{Position: message.Encode(), Key: []byte(message.Key), Payload: message.Payload, Metadata: message.Metadata}
 		encoded.DeadLetters = append(encoded.DeadLetters, deadLetter)
 	}
 	return encoded
@@ -80,6 +82,7 @@ func decodeState(encoded *steplogpb.State) *State {
 		reportedVersion: encoded.GetReportedVersion(),
 		endVersions:     map[ident.TaskID]uint64{},
 	}
+	state.expiredCount, state.clockMilliseconds = encoded.GetExpiredCount(), encoded.GetClockMs()
 	state.generationStarts, state.deletedConsumers = slices.Clone(encoded.GetGenerationStarts()), slices.Clone(encoded.GetDeletedConsumers())
 	for _, input := range encoded.GetInputs() {
 		state.applyInput(input)
@@ -88,7 +91,7 @@ func decodeState(encoded *steplogpb.State) *State {
 		state.storeCursor(cursor, cursor.MissedCount, cursor.StartIndex)
 	}
 	for _, deadLetter := range encoded.GetDeadLetters() {
-		state.deadLetters.add(Message{Position: DecodePosition(deadLetter.Position), Key: string(deadLetter.Key), Payload: deadLetter.Payload})
+		state.deadLetters.add(Message{Position: DecodePosition(deadLetter.Position), Key: string(deadLetter.Key), Payload: deadLetter.Payload, Metadata: deadLetter.Metadata})
 	}
 	return state
 }

@@ -46,7 +46,10 @@ func (a *Appender) AppendElapsedTime() {
 }
 
 // Close stops the logging of elapsed time.
-func (a *Appender) Close() { a.timerClock.alarm.Stop() }
+func (a *Appender) Close() {
+	a.timerClock.alarm.Stop()
+	a.ageClock.alarm.Stop()
+}
 
 // addElapsedTime completes every step, so that a timer is never credited with time from before the step that set it.
 func (a *Appender) addElapsedTime(content *steplogpb.Record) {

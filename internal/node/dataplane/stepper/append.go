@@ -156,6 +156,7 @@ func (m *Machine) appendDeadLetter(pending *Step) {
 	if message.Timer != "" {
 		message.Payload = []byte(timerPayloadPrefix + message.Timer)
 	}
+	pending.Logged.IsExpired = false
 	pending.addDeadLetter(message.Key, message.Payload)
 	m.appendBatch([]*Step{pending}, 0)
 	m.Env.ScheduleAdvance()
@@ -163,7 +164,7 @@ func (m *Machine) appendDeadLetter(pending *Step) {
 
 func (s *Step) addDeadLetter(key string, payload []byte) {
 	routes := []*steplogpb.Route{{Edge: uint32(steplog.DeadLetterEdge)}}
-	s.Logged.Outputs, s.hasDeadLetter = append(s.Logged.Outputs, &steplogpb.Output{Key: []byte(key), Payload: payload, Routes: routes}), true
+	s.Logged.Outputs, s.hasDeadLetter = append(s.Logged.Outputs, &steplogpb.Output{Key: []byte(key), Payload: payload, Metadata: s.metadata, Routes: routes}), true
 }
 
 // appendFailure logs an attempt only when its handler has failed, so the loss of a node uses no attempt.

@@ -93,7 +93,7 @@ func (o *codeOperator) encodeResults(batch []*Step, returned callResults, encode
 		}
 		outcome.Completed, outcome.ChecksumTime = append(outcome.Completed, pending), outcome.ChecksumTime+result.Evidence.ChecksumDuration
 		step := pending.Logged
-		step.Outputs, step.UnixNanoseconds, step.TokenOffset = o.encodeOutputs(result.Outputs), call.Time.UnixNano(), call.Epoch-o.Log.Epoch()
+		step.Outputs, step.UnixNanoseconds, step.TokenOffset = o.encodeOutputs(pending, result.Outputs), call.Time.UnixNano(), call.Epoch-o.Log.Epoch()
 		pending.repeatsTimer, pending.commitToken = result.RepeatsTimer(call.Message.Timer), result.CommitToken
 		for _, refused := range result.DeadLetters {
 			pending.addDeadLetter(refused.Key, refused.Payload)
@@ -105,7 +105,7 @@ func (o *codeOperator) encodeResults(batch []*Step, returned callResults, encode
 }
 
 // encodeOutputs allocates all outputs with their first routes at once: a step may have task.MaxStepEffects of them.
-func (o *codeOperator) encodeOutputs(outputs []executor.Output) []*steplogpb.Output {
+func (o *codeOperator) encodeOutputs(pending *Step, outputs []executor.Output) []*steplogpb.Output {
 	storage := make([]struct {
 		output     steplogpb.Output
 		firstRoute steplogpb.Route
@@ -115,6 +115,7 @@ func (o *codeOperator) encodeOutputs(outputs []executor.Output) []*steplogpb.Out
 	for index, output := range outputs {
 		slot := &storage[index]
 		slot.output.Key, slot.output.Payload, slot.output.Routes = []byte(output.Key), output.Payload, slot.routes[:0]
+		slot.output.Metadata = o.addAge(pending, encodeOutputMetadata(pending, output))
 		slot.output.IsAddressed = output.Stage != "" && o.instance.Stage.GetNode() != "" && len(o.Router.ListReaders()) > 1
 		route := &slot.firstRoute
 		o.Router.VisitEdges(output.Stage, output.Key, func(edge steplog.Edge) {

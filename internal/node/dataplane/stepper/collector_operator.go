@@ -34,6 +34,7 @@ func (o *collectorOperator) Run(batch []*Step, _ executor.BatchLimit, done func(
 	for index, pending := range batch {
 		message := pending.Message
 		outputs[index] = &steplogpb.Output{Key: []byte(message.Key), Payload: message.Payload, Routes: o.selectRoutes(message.Stage, message.Key)}
+		outputs[index].Metadata = o.addAge(pending, pending.metadata)
 		hasDeadLetter = hasDeadLetter || steplog.Edge(outputs[index].Routes[0].Edge) == steplog.DeadLetterEdge
 		mergedBytes += stepcodec.GetMessageSize(message)
 		pending.isMerged = index+1 < len(batch) && mergedBytes+stepcodec.GetMessageSize(batch[index+1].Message) <= maxMergedBytes && canMerge(pending, batch[index+1])

@@ -47,6 +47,7 @@ func (o *forwardingOperator) Run(batch []*Step, _ executor.BatchLimit, done func
 	case len(batch) > 0:
 		for _, pending := range batch {
 			pending.Logged.Outputs = []*steplogpb.Output{o.Router.ForwardMessage(pending.Message)}
+			pending.Logged.Outputs[0].Metadata = o.addAge(pending, pending.metadata)
 		}
 		done(Outcome{Completed: batch})
 	case o.Appender.State().KeyedStartIndex() != 0:

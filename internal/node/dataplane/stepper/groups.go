@@ -27,7 +27,7 @@ func (m *Machine) takeGroups(maxTimerSteps int, limit admission.Limit) []*Step {
 	maxSteps := m.Throttle.LimitStepCount(max(1, min(groupTimeFactor*m.sizer.messageSteps, executor.MaxBatchSteps)/traits.MaxSize) * traits.MaxSize)
 	limit.ByteCount = max(limit.ByteCount, min(limit.DiskByteCount, maxGroupBytes))
 	batch := m.inputs.takeBatch(maxSteps, maxTimerSteps, limit)
-	if len(batch) == 0 || batch[0].control != nil || batch[len(batch)-1].Logged.GetTimer() != nil || m.inputs.needsOwnBatch(batch[0]) {
+	if len(batch) == 0 || batch[0].control != nil || batch[0].Logged.IsExpired || batch[len(batch)-1].Logged.GetTimer() != nil || m.inputs.needsOwnBatch(batch[0]) {
 		return batch
 	}
 	runCount := len(batch)

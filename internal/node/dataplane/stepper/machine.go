@@ -137,6 +137,9 @@ func (m *Machine) startBatch(limit admission.Limit) {
 		m.consumeControl(batch[0])
 	case stage.DeadLetter && batch[0].attemptCount >= max(1, stage.MaxAttempts):
 		m.appendDeadLetter(batch[0])
+	case batch[0].Logged.IsExpired:
+		m.retries = retrySeries{}
+		m.appendWhenAdmitted(Outcome{Completed: batch})
 	default:
 		m.runBatch(m.inputs.appendRepetitions(batch, maxTimerSteps, limit.ByteCount, m.sizer.getLimit()))
 	}

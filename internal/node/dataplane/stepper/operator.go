@@ -46,6 +46,10 @@ type Step struct {
 	// Writes holds the changes of keyed state that the operator adds.
 	Writes []*steplogpb.KeyedWrite
 
+	// metadata is that of the input, without its origin. If hasAge, origin is that on this node's monotonic clock.
+	metadata []byte
+	origin   time.Duration
+	hasAge   bool
 	// control is not nil if the input is meant for the runtime.
 	control *steplogpb.Control
 	// timer is the entry of the timer queue, if the step follows another timer in its batch, and can thus be skipped.

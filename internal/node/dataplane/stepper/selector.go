@@ -50,7 +50,7 @@ func newInputSelector(stepper *Stepper, instance *taskcode.Instance) *inputSelec
 }
 
 // takeBatch returns the next inputs. A control message, or an input that has failed before, is a batch by itself. A
-// timer cannot follow a message, which could cancel it. A batch of only timers has up to maxTimerSteps.
+// timer cannot follow a message, which could cancel it. A batch of only timers has up to maxTimerSteps. Either all inputs have expired, or none.
 func (s *inputSelector) takeBatch(maxSteps, maxTimerSteps int, limit admission.Limit) []*Step {
 	if limit.IsTimerOnly {
 		next := s.newTimerStep(s.takeTimer())
@@ -69,7 +69,9 @@ func (s *inputSelector) takeBatch(maxSteps, maxTimerSteps int, limit admission.L
 			s.Env.ScheduleAdvance() // The throttle decides again, with the size of this input.
 			break
 		}
-		if s.setAttemptCount(next); s.needsOwnBatch(next) || next.control != nil {
+		s.setAttemptCount(next)
+		next.Logged.IsExpired = s.isExpired(next)
+		if s.needsOwnBatch(next) || next.control != nil || len(batch) > 0 && next.Logged.IsExpired != batch[0].Logged.IsExpired {
 			if len(batch) == 0 {
 				return []*Step{next}
 			}
@@ -207,11 +209,11 @@ func (s *inputSelector) takeMessage() *Step {
 		reference := &steplogpb.Input{Task: uint64(input.Upstream), Position: input.Encode()}
 		step := &steplogpb.Step{Input: &steplogpb.Step_Upstream{Upstream: reference}}
 		message, control := stepcodec.DecodeInput(s.Env.Pipeline.Spec, input)
-		return &Step{Message: message, control: control, Logged: step}
+		return (&Step{Message: message, control: control, Logged: step}).setMetadata(input.Metadata, input.ClockOffset)
 	}
 	if published := s.Publishes.TakeMessage(); published != nil {
 		step := &steplogpb.Step{Input: &steplogpb.Step_Published{Published: &steplogpb.Published{Producer: published.Producer}}}
-		return &Step{Message: stepcodec.NewPublishedMessage(s.taskName, published), Logged: step}
+		return (&Step{Message: stepcodec.NewPublishedMessage(s.taskName, published), Logged: step}).setMetadata(published.Metadata, 0)
 	}
 	return nil
 }

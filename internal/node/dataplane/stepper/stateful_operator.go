@@ -99,6 +99,7 @@ func (o *statefulOperator) encodeDeterminants(pending *Step, call *executor.Step
 	}
 	if published := step.GetPublished(); published != nil {
 		published.Key, published.Payload, published.Stage = []byte(call.Message.Key), call.Message.Payload, call.Message.Stage
+		published.Metadata = pending.metadata
 		for index, output := range step.Outputs {
 			if bytes.Equal(output.Payload, published.Payload) {
 				published.Payload, published.PayloadOutput = nil, uint32(index+1)

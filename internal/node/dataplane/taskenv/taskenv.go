@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/controlstate/controlstatepb"
 	"furrow.example/furrow/internal/node/controlplane/controlstate/layout"
@@ -32,6 +33,8 @@ type Env struct {
 	// Pipeline is the latest record of the task's pipeline, and Graph its history.
 	Pipeline *controlstate.Pipeline
 	Graph    layout.Graph
+	// MaxTTL is the longest ttl of the pipeline's stages. If it is 0, no message has an age.
+	MaxTTL time.Duration
 	// IsLogOpen means that the log has completed its failover.
 	IsLogOpen bool
 
@@ -48,7 +51,7 @@ func New(env platform.Env, control Control, record *controlstate.Task, pipeline 
 
 // SetPipeline follows a change of the pipeline's record.
 func (e *Env) SetPipeline(pipeline *controlstate.Pipeline) {
-	e.Pipeline, e.Graph = pipeline, pipeline.GetGraph()
+	e.Pipeline, e.Graph, e.MaxTTL = pipeline, pipeline.GetGraph(), spec.FindMaxTTL(pipeline.Spec)
 }
 
 // ScheduleAdvance lets the task start whatever work is possible, after the events that are already queued. Their

@@ -109,6 +109,8 @@ type Status struct {
 	// DeadLetterCount, TimerCount and Consumers are set if HasCounts.
 	DeadLetterCount, TimerCount uint64
 	Consumers                   []Consumer
+	// ExpiredCount counts the inputs that were skipped because of the stage's ttl.
+	ExpiredCount uint64
 	// BlockingConsumer is set if the task is Blocked because that consumer's messages fill a disk.
 	BlockingConsumer *Consumer
 	// IsBlockedByTask means that the task is Blocked because the inputs of a downstream task fill a disk.

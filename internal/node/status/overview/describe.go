@@ -80,6 +80,7 @@ func (r *TaskRow) ApplyStatus(status *querypb.TaskStatus) {
 	if status.GetHasCounts() {
 		r.InputCount, r.OutputCount = new(status.GetInputCount()), new(status.GetOutputCount())
 		r.BacklogCount, r.TimerCount, r.RetainedBytes = new(status.GetBacklogCount()), status.TimerCount, new(status.GetRetainedBytes())
+		r.ExpiredCount = status.GetExpiredCount()
 	}
 	if r.Health = status.GetHealth(); r.Health == nil {
 		r.markUnassessed()

@@ -69,6 +69,7 @@ func SummarizeNodeTasks(nodes []*controlstate.Node, pipeline *controlstate.Pipel
 func addNodeTask(summary *furrowv1.PerNodeStatus, task *furrowv1.NodeTaskStatus, revision uint64) {
 	summary.TaskCounts[task.GetState()]++
 	summary.InputCount, summary.OutputCount = summary.InputCount+task.GetInputCount(), summary.OutputCount+task.GetOutputCount()
+	summary.ExpiredCount += task.GetExpiredCount()
 	summary.BacklogCount, summary.SpooledOutputCount = summary.BacklogCount+task.GetBacklogCount(), summary.SpooledOutputCount+task.GetSpooledOutputCount()
 	if summary.Tasks = append(summary.Tasks, task); task.GetRevision() < revision {
 		summary.OutdatedCount++

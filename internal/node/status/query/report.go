@@ -112,6 +112,7 @@ func encodeStatus(status health.TaskStatus) *querypb.TaskStatus {
 		OutputCount:       status.OutputCount,
 		BacklogCount:      status.BacklogCount,
 		TimerCount:        new(status.TimerCount),
+		ExpiredCount:      status.ExpiredCount,
 		RetainedBytes:     status.RetainedBytes,
 		HasCounts:         status.HasCounts,
 		RecoveryMs:        uint64(status.RecoveryTime.Milliseconds()),

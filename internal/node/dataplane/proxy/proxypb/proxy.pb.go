@@ -566,7 +566,9 @@ type Delivery struct {
 	// The subscription is refused.
 	Error *identpb.Error `protobuf:"bytes,9,opt,name=error,proto3" json:"error,omitempty"`
 	// The edge is read by clients, and never has a message after end_sequence.
-	IsFinal       bool `protobuf:"varint,10,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	IsFinal bool `protobuf:"varint,10,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	// With parts: the present value of the log's furrow.steplog.v1.Record.clock_ms, if it has one.
+	ClockMs       uint64 `protobuf:"varint,11,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -671,6 +673,13 @@ func (x *Delivery) GetIsFinal() bool {
 	return false
 }
 
+func (x *Delivery) GetClockMs() uint64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
+}
+
 // Part is a message, a reference to one, or a range of a large payload.
 type Part struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -687,7 +696,9 @@ type Part struct {
 	// From protocol version 4: the size of the whole payload, if the part is a range of it. Each such part has the key.
 	PayloadBytes uint32 `protobuf:"varint,10,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
 	// From protocol version 4: replaces payload, which the subscriber reads from its own replica.
-	Range         *FragmentRange `protobuf:"bytes,11,opt,name=range,proto3" json:"range,omitempty"`
+	Range *FragmentRange `protobuf:"bytes,11,opt,name=range,proto3" json:"range,omitempty"`
+	// Each part that has the key has this too.
+	Metadata      []byte `protobuf:"bytes,12,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -795,6 +806,13 @@ func (x *Part) GetPayloadBytes() uint32 {
 func (x *Part) GetRange() *FragmentRange {
 	if x != nil {
 		return x.Range
+	}
+	return nil
+}
+
+func (x *Part) GetMetadata() []byte {
+	if x != nil {
+		return x.Metadata
 	}
 	return nil
 }
@@ -1408,7 +1426,9 @@ type Publish struct {
 	// Added to Producer.client_hashes with the first new message.
 	ClientHashes []uint32 `protobuf:"varint,10,rep,packed,name=client_hashes,json=clientHashes,proto3" json:"client_hashes,omitempty"`
 	// Only to a collector: the revision of the pipeline that the sender knows, and to which destinations may refer.
-	Revision      uint64 `protobuf:"varint,220,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,220,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Only in a pipeline with a ttl: how long the gateway has held the request.
+	WaitedMs      uint64 `protobuf:"varint,11,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1520,6 +1540,13 @@ func (x *Publish) GetRevision() uint64 {
 	return 0
 }
 
+func (x *Publish) GetWaitedMs() uint64 {
+	if x != nil {
+		return x.WaitedMs
+	}
+	return 0
+}
+
 // Message is a published message.
 type Message struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1532,7 +1559,11 @@ type Message struct {
 	StagedBytes    uint32 `protobuf:"varint,5,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
 	StagedChecksum uint32 `protobuf:"fixed32,6,opt,name=staged_checksum,json=stagedChecksum,proto3" json:"staged_checksum,omitempty"`
 	// Only in an output of a per-node task: the reader that receives it, ident.DeadLetterDestination, or "" for all readers.
-	Destination   string `protobuf:"bytes,220,opt,name=destination,proto3" json:"destination,omitempty"`
+	Destination string `protobuf:"bytes,220,opt,name=destination,proto3" json:"destination,omitempty"`
+	// An encoded furrow.metadata.v1.Metadata without origin_ms.
+	Metadata []byte `protobuf:"bytes,7,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	// Only in a pipeline with a ttl: a lower bound of the age when the gateway or the spool accepted the message.
+	AgeMs         uint64 `protobuf:"varint,8,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1614,6 +1645,20 @@ func (x *Message) GetDestination() string {
 		return x.Destination
 	}
 	return ""
+}
+
+func (x *Message) GetMetadata() []byte {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
+func (x *Message) GetAgeMs() uint64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
 }
 
 // OpenCursor registers a consumer, and asks for the position from which to subscribe.
@@ -1893,7 +1938,7 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\x0econsumer_epoch\x18\x06 \x01(\x04R\rconsumerEpoch\x12:\n" +
 	"\x19checkpoint_interval_bytes\x18\a \x01(\rR\x17checkpointIntervalBytes\"1\n" +
 	"\vUnsubscribe\x12\"\n" +
-	"\fsubscription\x18\x01 \x01(\x06R\fsubscription\"\xa3\x03\n" +
+	"\fsubscription\x18\x01 \x01(\x06R\fsubscription\"\xbe\x03\n" +
 	"\bDelivery\x12\"\n" +
 	"\fsubscription\x18\x01 \x01(\x06R\fsubscription\x12\x1e\n" +
 	"\n" +
@@ -1907,8 +1952,9 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\tretention\x18\b \x01(\v2\x1a.furrow.proxy.v1.RetentionR\tretention\x12,\n" +
 	"\x05error\x18\t \x01(\v2\x16.furrow.ident.v1.ErrorR\x05error\x12\x19\n" +
 	"\bis_final\x18\n" +
-	" \x01(\bR\aisFinalB\x0f\n" +
-	"\r_end_sequence\"\xe1\x02\n" +
+	" \x01(\bR\aisFinal\x12\x19\n" +
+	"\bclock_ms\x18\v \x01(\x04R\aclockMsB\x0f\n" +
+	"\r_end_sequence\"\xfd\x02\n" +
 	"\x04Part\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
@@ -1922,7 +1968,8 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"is_control\x18\t \x01(\bR\tisControl\x12#\n" +
 	"\rpayload_bytes\x18\n" +
 	" \x01(\rR\fpayloadBytes\x124\n" +
-	"\x05range\x18\v \x01(\v2\x1e.furrow.proxy.v1.FragmentRangeR\x05range\"Q\n" +
+	"\x05range\x18\v \x01(\v2\x1e.furrow.proxy.v1.FragmentRangeR\x05range\x12\x1a\n" +
+	"\bmetadata\x18\f \x01(\fR\bmetadata\"Q\n" +
 	"\rFragmentRange\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x12\n" +
@@ -1967,7 +2014,7 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"transferId\x12\x1d\n" +
 	"\n" +
 	"page_index\x18\x02 \x01(\x04R\tpageIndex\x12(\n" +
-	"\x04page\x18\x03 \x01(\v2\x14.furrow.v1.StatePageR\x04page\"\xe5\x03\n" +
+	"\x04page\x18\x03 \x01(\v2\x14.furrow.v1.StatePageR\x04page\"\x82\x04\n" +
 	"\aPublish\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\tR\bproducer\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12(\n" +
@@ -1980,8 +2027,9 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\x18acknowledged_start_index\x18\t \x01(\x04R\x16acknowledgedStartIndex\x12#\n" +
 	"\rclient_hashes\x18\n" +
 	" \x03(\rR\fclientHashes\x12\x1b\n" +
-	"\brevision\x18\xdc\x01 \x01(\x04R\brevisionB\x10\n" +
-	"\x0e_previous_hash\"\xee\x01\n" +
+	"\brevision\x18\xdc\x01 \x01(\x04R\brevision\x12\x1b\n" +
+	"\twaited_ms\x18\v \x01(\x04R\bwaitedMsB\x10\n" +
+	"\x0e_previous_hash\"\xa1\x02\n" +
 	"\aMessage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x1f\n" +
@@ -1990,7 +2038,9 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\x0fclient_sequence\x18\x04 \x01(\x04R\x0eclientSequence\x12!\n" +
 	"\fstaged_bytes\x18\x05 \x01(\rR\vstagedBytes\x12'\n" +
 	"\x0fstaged_checksum\x18\x06 \x01(\aR\x0estagedChecksum\x12!\n" +
-	"\vdestination\x18\xdc\x01 \x01(\tR\vdestination\"\xc7\x01\n" +
+	"\vdestination\x18\xdc\x01 \x01(\tR\vdestination\x12\x1a\n" +
+	"\bmetadata\x18\a \x01(\fR\bmetadata\x12\x15\n" +
+	"\x06age_ms\x18\b \x01(\x04R\x05ageMs\"\xc7\x01\n" +
 	"\n" +
 	"OpenCursor\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\rR\x04edge\x12\x1a\n" +

@@ -167,7 +167,9 @@ type State struct {
 	// In the input of a per-node task: the position after the last message whose step has committed.
 	ProcessedPosition uint64 `protobuf:"varint,220,opt,name=processed_position,json=processedPosition,proto3" json:"processed_position,omitempty"`
 	// In the outputs of a per-node task: its local consumers, which retain batches before first_batch.
-	Cursors       []*Cursor `protobuf:"bytes,221,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	Cursors []*Cursor `protobuf:"bytes,221,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	// If not 0, a recent value of the clock of Batch.clock_ms.
+	ClockMs       uint64 `protobuf:"varint,250,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,6 +307,13 @@ func (x *State) GetCursors() []*Cursor {
 		return x.Cursors
 	}
 	return nil
+}
+
+func (x *State) GetClockMs() uint64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
 }
 
 // Cursor is the position of the next message of a local consumer. A position is the number of a batch times 256, plus an index in it.
@@ -629,7 +638,9 @@ type Batch struct {
 	// The messages that a task already had under their numbers, in order. The only field that changes, before the upload.
 	RepeatedIndexes []uint32 `protobuf:"varint,180,rep,packed,name=repeated_indexes,json=repeatedIndexes,proto3" json:"repeated_indexes,omitempty"`
 	// The messages are outputs of a per-node task, and derive from a timer that may have expired before a loss too.
-	IsUncertain   bool `protobuf:"varint,9,opt,name=is_uncertain,json=isUncertain,proto3" json:"is_uncertain,omitempty"`
+	IsUncertain bool `protobuf:"varint,9,opt,name=is_uncertain,json=isUncertain,proto3" json:"is_uncertain,omitempty"`
+	// Only in a pipeline with a ttl: the time of its acceptance, on a clock that advances while the node runs.
+	ClockMs       uint64 `protobuf:"varint,10,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -741,6 +752,13 @@ func (x *Batch) GetIsUncertain() bool {
 	return false
 }
 
+func (x *Batch) GetClockMs() uint64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
+}
+
 var File_furrow_spool_v1_spool_proto protoreflect.FileDescriptor
 
 const file_furrow_spool_v1_spool_proto_rawDesc = "" +
@@ -753,7 +771,7 @@ const file_furrow_spool_v1_spool_proto_rawDesc = "" +
 	"\x05stage\x18\x03 \x01(\tR\x05stage\":\n" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\x06R\x04hash\"\xd5\x05\n" +
+	"\x04hash\x18\x02 \x01(\x06R\x04hash\"\xf1\x05\n" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12/\n" +
 	"\x06target\x18\x02 \x01(\v2\x17.furrow.spool.v1.TargetR\x06target\x12\x1b\n" +
@@ -775,7 +793,8 @@ const file_furrow_spool_v1_spool_proto_rawDesc = "" +
 	"\x0funcertain_count\x18\f \x01(\x04R\x0euncertainCount\x126\n" +
 	"\x17uncertain_client_hashes\x18\x14 \x03(\rR\x15uncertainClientHashes\x12.\n" +
 	"\x12processed_position\x18\xdc\x01 \x01(\x04R\x11processedPosition\x122\n" +
-	"\acursors\x18\xdd\x01 \x03(\v2\x17.furrow.spool.v1.CursorR\acursorsB\x1a\n" +
+	"\acursors\x18\xdd\x01 \x03(\v2\x17.furrow.spool.v1.CursorR\acursors\x12\x1a\n" +
+	"\bclock_ms\x18\xfa\x01 \x01(\x04R\aclockMsB\x1a\n" +
 	"\x18_first_discardable_batch\"h\n" +
 	"\x06Cursor\x12\x1a\n" +
 	"\bconsumer\x18\x01 \x01(\tR\bconsumer\x12&\n" +
@@ -801,7 +820,7 @@ const file_furrow_spool_v1_spool_proto_rawDesc = "" +
 	"\x12uncertain_sequence\x18\t \x01(\x04R\x11uncertainSequence\x12$\n" +
 	"\rpending_count\x18\xdc\x01 \x01(\x04R\fpendingCount\x12 \n" +
 	"\vlast_output\x18\xdd\x01 \x01(\x04R\n" +
-	"lastOutput\"\xdb\x03\n" +
+	"lastOutput\"\xf6\x03\n" +
 	"\x05Batch\x12/\n" +
 	"\x06target\x18\x01 \x01(\v2\x17.furrow.spool.v1.TargetR\x06target\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12+\n" +
@@ -815,7 +834,9 @@ const file_furrow_spool_v1_spool_proto_rawDesc = "" +
 	"may_repeat\x18\a \x01(\bR\tmayRepeat\x12!\n" +
 	"\fis_appending\x18\b \x01(\bR\visAppending\x12*\n" +
 	"\x10repeated_indexes\x18\xb4\x01 \x03(\rR\x0frepeatedIndexes\x12!\n" +
-	"\fis_uncertain\x18\t \x01(\bR\visUncertainB=Z;furrow.example/furrow/internal/node/dataplane/spool/spoolpbb\x06proto3"
+	"\fis_uncertain\x18\t \x01(\bR\visUncertain\x12\x19\n" +
+	"\bclock_ms\x18\n" +
+	" \x01(\x04R\aclockMsB=Z;furrow.example/furrow/internal/node/dataplane/spool/spoolpbb\x06proto3"
 
 var (
 	file_furrow_spool_v1_spool_proto_rawDescOnce sync.Once

@@ -321,7 +321,10 @@ type Record struct {
 	BatchedSteps []*BatchedStep `protobuf:"bytes,112,rep,name=batched_steps,json=batchedSteps,proto3" json:"batched_steps,omitempty"`
 	// From protocol version 4: continues the log's prefix of a published payload. At offset 0, it replaces that prefix, and
 	// only then has the fields that describe the payload. A checkpoint ends the prefix.
-	InputRange    *InputRange `protobuf:"bytes,240,opt,name=input_range,json=inputRange,proto3" json:"input_range,omitempty"`
+	InputRange *InputRange `protobuf:"bytes,240,opt,name=input_range,json=inputRange,proto3" json:"input_range,omitempty"`
+	// Only in a pipeline with a ttl: the time that the owners of the log have measured on their monotonic clocks, from 1. It can lag
+	// behind real time, but never runs ahead of it.
+	ClockMs       uint64 `protobuf:"varint,13,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -501,6 +504,13 @@ func (x *Record) GetInputRange() *InputRange {
 		return x.InputRange
 	}
 	return nil
+}
+
+func (x *Record) GetClockMs() uint64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
 }
 
 // InputRange is a part of the payload of a producer's message.
@@ -812,7 +822,9 @@ type Step struct {
 	// The state_checksum of protocol version 2, whose SDKs omitted some values.
 	PartialStateChecksum uint32 `protobuf:"fixed32,22,opt,name=partial_state_checksum,json=partialStateChecksum,proto3" json:"partial_state_checksum,omitempty"`
 	// What Context.Epoch was, minus the epoch of the entry.
-	TokenOffset   uint64 `protobuf:"varint,15,opt,name=token_offset,json=tokenOffset,proto3" json:"token_offset,omitempty"`
+	TokenOffset uint64 `protobuf:"varint,15,opt,name=token_offset,json=tokenOffset,proto3" json:"token_offset,omitempty"`
+	// The input was older than the stage's ttl, and no code has run.
+	IsExpired     bool `protobuf:"varint,250,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1019,6 +1031,13 @@ func (x *Step) GetTokenOffset() uint64 {
 		return x.TokenOffset
 	}
 	return 0
+}
+
+func (x *Step) GetIsExpired() bool {
+	if x != nil {
+		return x.IsExpired
+	}
+	return false
 }
 
 type isStep_Input interface {
@@ -1479,7 +1498,9 @@ type Published struct {
 	// If not 0, the size of the log's input prefix, which payload continues.
 	PrefixBytes uint32 `protobuf:"varint,240,opt,name=prefix_bytes,json=prefixBytes,proto3" json:"prefix_bytes,omitempty"`
 	// In a per-node task, the stage that emitted it. In a collector, furrow.proxy.v1.Message.destination.
-	Stage         string `protobuf:"bytes,220,opt,name=stage,proto3" json:"stage,omitempty"`
+	Stage string `protobuf:"bytes,220,opt,name=stage,proto3" json:"stage,omitempty"`
+	// An encoded furrow.metadata.v1.Metadata.
+	Metadata      []byte `protobuf:"bytes,5,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1556,6 +1577,13 @@ func (x *Published) GetStage() string {
 	return ""
 }
 
+func (x *Published) GetMetadata() []byte {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
 // RecordedValue is the result of one call of Context.Record.
 type RecordedValue struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1618,7 +1646,9 @@ type Output struct {
 	// The payload is a Control.
 	IsControl bool `protobuf:"varint,4,opt,name=is_control,json=isControl,proto3" json:"is_control,omitempty"`
 	// Only in the log of a per-node task: the handler has named one of several readers.
-	IsAddressed   bool `protobuf:"varint,5,opt,name=is_addressed,json=isAddressed,proto3" json:"is_addressed,omitempty"`
+	IsAddressed bool `protobuf:"varint,5,opt,name=is_addressed,json=isAddressed,proto3" json:"is_addressed,omitempty"`
+	// An encoded furrow.metadata.v1.Metadata.
+	Metadata      []byte `protobuf:"bytes,6,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1686,6 +1716,13 @@ func (x *Output) GetIsAddressed() bool {
 		return x.IsAddressed
 	}
 	return false
+}
+
+func (x *Output) GetMetadata() []byte {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
 }
 
 // Route is the sequence number of an output on one edge.
@@ -2282,6 +2319,7 @@ type DeadLetter struct {
 	Position      *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
 	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Payload       []byte                 `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
+	Metadata      []byte                 `protobuf:"bytes,4,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2337,6 +2375,13 @@ func (x *DeadLetter) GetPayload() []byte {
 	return nil
 }
 
+func (x *DeadLetter) GetMetadata() []byte {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
 // State is the encoding of steplog.State.
 type State struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -2377,7 +2422,10 @@ type State struct {
 	// The highest layout version for which the task has reported its consumers.
 	ReportedVersion uint64 `protobuf:"varint,110,opt,name=reported_version,json=reportedVersion,proto3" json:"reported_version,omitempty"`
 	// The kind of the last code that ran the task or its predecessors. It may be unspecified if the stage has one partition.
-	CodeKind      CodeKind `protobuf:"varint,111,opt,name=code_kind,json=codeKind,proto3,enum=furrow.steplog.v1.CodeKind" json:"code_kind,omitempty"`
+	CodeKind CodeKind `protobuf:"varint,111,opt,name=code_kind,json=codeKind,proto3,enum=furrow.steplog.v1.CodeKind" json:"code_kind,omitempty"`
+	// The last Record.clock_ms.
+	ClockMs       uint64 `protobuf:"varint,250,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	ExpiredCount  uint64 `protobuf:"varint,251,opt,name=expired_count,json=expiredCount,proto3" json:"expired_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2608,6 +2656,20 @@ func (x *State) GetCodeKind() CodeKind {
 	return CodeKind_CODE_KIND_UNSPECIFIED
 }
 
+func (x *State) GetClockMs() uint64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
+}
+
+func (x *State) GetExpiredCount() uint64 {
+	if x != nil {
+		return x.ExpiredCount
+	}
+	return 0
+}
+
 type LayoutReaders_Stage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -2681,7 +2743,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\bFragment\x12\x18\n" +
 	"\aordinal\x18\x01 \x01(\rR\aordinal\x12\x17\n" +
 	"\ais_last\x18\x02 \x01(\bR\x06isLast\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xd6\b\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xf1\b\n" +
 	"\x06Record\x12+\n" +
 	"\x04step\x18\x01 \x01(\v2\x17.furrow.steplog.v1.StepR\x04step\x12=\n" +
 	"\n" +
@@ -2707,7 +2769,8 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\tcode_kind\x18o \x01(\x0e2\x1b.furrow.steplog.v1.CodeKindR\bcodeKind\x12C\n" +
 	"\rbatched_steps\x18p \x03(\v2\x1e.furrow.steplog.v1.BatchedStepR\fbatchedSteps\x12?\n" +
 	"\vinput_range\x18\xf0\x01 \x01(\v2\x1d.furrow.steplog.v1.InputRangeR\n" +
-	"inputRange\"\xb1\x01\n" +
+	"inputRange\x12\x19\n" +
+	"\bclock_ms\x18\r \x01(\x04R\aclockMs\"\xb1\x01\n" +
 	"\n" +
 	"InputRange\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\tR\bproducer\x12\x1a\n" +
@@ -2729,7 +2792,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xc4\b\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xe4\b\n" +
 	"\x04Step\x126\n" +
 	"\bupstream\x18\x01 \x01(\v2\x18.furrow.steplog.v1.InputH\x00R\bupstream\x12<\n" +
 	"\tpublished\x18\x02 \x01(\v2\x1c.furrow.steplog.v1.PublishedH\x00R\tpublished\x120\n" +
@@ -2754,7 +2817,9 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x0estate_checksum\x18\x18 \x01(\aR\rstateChecksum\x12)\n" +
 	"\x10runtime_checksum\x18\x17 \x01(\aR\x0fruntimeChecksum\x124\n" +
 	"\x16partial_state_checksum\x18\x16 \x01(\aR\x14partialStateChecksum\x12!\n" +
-	"\ftoken_offset\x18\x0f \x01(\x04R\vtokenOffsetB\a\n" +
+	"\ftoken_offset\x18\x0f \x01(\x04R\vtokenOffset\x12\x1e\n" +
+	"\n" +
+	"is_expired\x18\xfa\x01 \x01(\bR\tisExpiredB\a\n" +
 	"\x05input\"\xe6\x01\n" +
 	"\rLayoutReaders\x12@\n" +
 	"\acurrent\x18\x01 \x03(\v2&.furrow.steplog.v1.LayoutReaders.StageR\acurrent\x12>\n" +
@@ -2800,24 +2865,26 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\n" +
 	"min_run_id\x18\x02 \x01(\x04R\bminRunId\x12+\n" +
-	"\x12max_deleted_run_id\x18\x03 \x01(\x04R\x0fmaxDeletedRunId\"\xd2\x01\n" +
+	"\x12max_deleted_run_id\x18\x03 \x01(\x04R\x0fmaxDeletedRunId\"\xee\x01\n" +
 	"\tPublished\x127\n" +
 	"\bproducer\x18\x01 \x01(\v2\x1b.furrow.steplog.v1.ProducerR\bproducer\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12%\n" +
 	"\x0epayload_output\x18\x04 \x01(\rR\rpayloadOutput\x12\"\n" +
 	"\fprefix_bytes\x18\xf0\x01 \x01(\rR\vprefixBytes\x12\x15\n" +
-	"\x05stage\x18\xdc\x01 \x01(\tR\x05stage\";\n" +
+	"\x05stage\x18\xdc\x01 \x01(\tR\x05stage\x12\x1a\n" +
+	"\bmetadata\x18\x05 \x01(\fR\bmetadata\";\n" +
 	"\rRecordedValue\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\fR\x05error\"\xa8\x01\n" +
+	"\x05error\x18\x02 \x01(\fR\x05error\"\xc4\x01\n" +
 	"\x06Output\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x120\n" +
 	"\x06routes\x18\x03 \x03(\v2\x18.furrow.steplog.v1.RouteR\x06routes\x12\x1d\n" +
 	"\n" +
 	"is_control\x18\x04 \x01(\bR\tisControl\x12!\n" +
-	"\fis_addressed\x18\x05 \x01(\bR\visAddressed\"7\n" +
+	"\fis_addressed\x18\x05 \x01(\bR\visAddressed\x12\x1a\n" +
+	"\bmetadata\x18\x06 \x01(\fR\bmetadata\"7\n" +
 	"\x05Route\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\rR\x04edge\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x8e\x01\n" +
@@ -2868,12 +2935,13 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"[\n" +
 	"\fEdgePosition\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\rR\x04edge\x127\n" +
-	"\bposition\x18\x02 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\"q\n" +
+	"\bposition\x18\x02 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\"\x8d\x01\n" +
 	"\n" +
 	"DeadLetter\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
-	"\apayload\x18\x03 \x01(\fR\apayload\"\xa7\v\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\x12\x1a\n" +
+	"\bmetadata\x18\x04 \x01(\fR\bmetadata\"\xe9\v\n" +
 	"\x05State\x120\n" +
 	"\x06inputs\x18\x01 \x03(\v2\x18.furrow.steplog.v1.InputR\x06inputs\x129\n" +
 	"\aoutputs\x18\x02 \x03(\v2\x1f.furrow.steplog.v1.EdgePositionR\aoutputs\x129\n" +
@@ -2906,7 +2974,9 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"tokenIndex\x12#\n" +
 	"\rstable_ballot\x18\\ \x01(\x04R\fstableBallot\x12)\n" +
 	"\x10reported_version\x18n \x01(\x04R\x0freportedVersion\x128\n" +
-	"\tcode_kind\x18o \x01(\x0e2\x1b.furrow.steplog.v1.CodeKindR\bcodeKindJ\x04\b-\x10.*k\n" +
+	"\tcode_kind\x18o \x01(\x0e2\x1b.furrow.steplog.v1.CodeKindR\bcodeKind\x12\x1a\n" +
+	"\bclock_ms\x18\xfa\x01 \x01(\x04R\aclockMs\x12$\n" +
+	"\rexpired_count\x18\xfb\x01 \x01(\x04R\fexpiredCountJ\x04\b-\x10.*k\n" +
 	"\bCodeKind\x12\x19\n" +
 	"\x15CODE_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13CODE_KIND_STATELESS\x10\x01\x12\x13\n" +

@@ -702,6 +702,7 @@ type TaskStatus struct {
 	BacklogCount      uint64             `protobuf:"varint,9,opt,name=backlog_count,json=backlogCount,proto3" json:"backlog_count,omitempty"`
 	// Absent before protocol version 4.
 	TimerCount        *uint64        `protobuf:"varint,161,opt,name=timer_count,json=timerCount,proto3,oneof" json:"timer_count,omitempty"`
+	ExpiredCount      uint64         `protobuf:"varint,250,opt,name=expired_count,json=expiredCount,proto3" json:"expired_count,omitempty"`
 	RetainedBytes     int64          `protobuf:"varint,10,opt,name=retained_bytes,json=retainedBytes,proto3" json:"retained_bytes,omitempty"`
 	HasCounts         bool           `protobuf:"varint,11,opt,name=has_counts,json=hasCounts,proto3" json:"has_counts,omitempty"`
 	RecoveryMs        uint64         `protobuf:"varint,12,opt,name=recovery_ms,json=recoveryMs,proto3" json:"recovery_ms,omitempty"`
@@ -818,6 +819,13 @@ func (x *TaskStatus) GetBacklogCount() uint64 {
 func (x *TaskStatus) GetTimerCount() uint64 {
 	if x != nil && x.TimerCount != nil {
 		return *x.TimerCount
+	}
+	return 0
+}
+
+func (x *TaskStatus) GetExpiredCount() uint64 {
+	if x != nil {
+		return x.ExpiredCount
 	}
 	return 0
 }
@@ -951,7 +959,7 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x16\n" +
 	"\x06ballot\x18\x02 \x01(\x04R\x06ballot\x12\x18\n" +
 	"\acounter\x18\x03 \x01(\x04R\acounter\x12\x1a\n" +
-	"\breplicas\x18\x04 \x03(\tR\breplicas\"\xef\x05\n" +
+	"\breplicas\x18\x04 \x03(\tR\breplicas\"\x95\x06\n" +
 	"\n" +
 	"TaskStatus\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
@@ -966,7 +974,8 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\foutput_count\x18\b \x01(\x04R\voutputCount\x12#\n" +
 	"\rbacklog_count\x18\t \x01(\x04R\fbacklogCount\x12%\n" +
 	"\vtimer_count\x18\xa1\x01 \x01(\x04H\x00R\n" +
-	"timerCount\x88\x01\x01\x12%\n" +
+	"timerCount\x88\x01\x01\x12$\n" +
+	"\rexpired_count\x18\xfa\x01 \x01(\x04R\fexpiredCount\x12%\n" +
 	"\x0eretained_bytes\x18\n" +
 	" \x01(\x03R\rretainedBytes\x12\x1d\n" +
 	"\n" +

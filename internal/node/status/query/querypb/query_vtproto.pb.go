@@ -796,6 +796,13 @@ func (m *TaskStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpiredCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiredCount))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.TimerCount != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.TimerCount))
 		i--
@@ -1346,6 +1353,9 @@ func (m *TaskStatus) SizeVT() (n int) {
 	}
 	if m.TimerCount != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.TimerCount))
+	}
+	if m.ExpiredCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiredCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3454,6 +3464,25 @@ func (m *TaskStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TimerCount = &v
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiredCount", wireType)
+			}
+			m.ExpiredCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiredCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
