@@ -97,6 +97,8 @@ func New(env platform.Env, config Config) *Node {
 		return found && record.Status == controlstate.NodeUp
 	}
 	n.Scheduler = scheduler.New(env, n.Control, n.Detector, n.Query.CheckStandby)
+	n.Query.IsWithinLargeMessage = n.Runner.IsWithinLargeMessage
+	n.Scheduler.SetOwnerCheck(n.Query.CheckOwner)
 	n.Overview = overview.New(relayedEnv, n.Control, n.Query, n.Scheduler)
 	n.Scheduler.EnableHoming(scheduler.HomingMeters{MeasureLog: n.Logs.MeasureReplica, IsCellBusy: n.Locality.IsCellBusy})
 	n.Scheduler.WatchIntents(n.Logs.ClaimLog)

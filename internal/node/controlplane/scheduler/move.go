@@ -7,6 +7,7 @@ import (
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/detector"
 	"furrow.example/furrow/internal/node/controlplane/placement"
 )
 
@@ -16,10 +17,19 @@ const (
 	readinessPollInterval = 500 * time.Millisecond
 )
 
-var errLaunchFailed = errcode.New(errcode.Conflict, "the task's code does not start on the target")
+var (
+	errLaunchFailed       = errcode.New(errcode.Conflict, "the task's code does not start on the target")
+	errWithinLargeMessage = errcode.New(errcode.Unavailable, "the task is still transferring a large message")
+)
 
 // StandbyCheck asks the named node whether it is ready to take over task. isDownloading means that it lacks the task's artifacts.
 type StandbyCheck func(node string, task ident.TaskID, done func(isReady, hasLaunchFailed, isDownloading bool))
+
+// OwnerCheck asks the named owner of task whether a move would repeat the transfer of a large message.
+type OwnerCheck func(node string, task ident.TaskID, done func(isWithinLargeMessage bool))
+
+// SetOwnerCheck lets moves wait for the end of a large message.
+func (s *Scheduler) SetOwnerCheck(check OwnerCheck) { s.view.checkOwner = check }
 
 // move is a planned migration.
 type move struct {
@@ -32,6 +42,8 @@ type move struct {
 	isOptional bool
 	// isRequested means that an operator has asked for the move.
 	isRequested bool
+	// messageDeadline ends the wait for a large message. A requested move then proceeds, and any other ends.
+	messageDeadline time.Duration
 }
 
 // mover performs a move as a failover to the standby: it makes the target the standby, waits until that is ready, and
@@ -44,6 +56,9 @@ type mover struct {
 }
 
 func (m *mover) startMove(planned move, done func(error)) {
+	if planned.messageDeadline = planned.deadline; !planned.isRequested {
+		planned.messageDeadline = m.env.Clock.Now() + maxReadinessTimeout
+	}
 	task, target, err := m.validateMove(planned)
 	switch {
 	case err != nil || task.Owner == target.Member:
@@ -68,9 +83,39 @@ func (m *mover) startMove(planned move, done func(error)) {
 	}
 }
 
-func (m *mover) pollTarget(planned move, expectedEpoch uint64, done func(error)) {
+// readiness holds the answers of the target and of the owner of a move.
+type readiness struct{ isReady, hasLaunchFailed, isDownloading, isWithinLargeMessage bool }
+
+// checkReadiness asks both nodes at once.
+func (m *mover) checkReadiness(planned move, done func(readiness)) {
+	var answers readiness
+	task, found := m.state.Task(planned.task)
+	asksOwner := found && m.checkOwner != nil && m.detector.Health(task.Owner.Name) == detector.Alive
+	pendingCount := 1
+	finishCheck := func() {
+		if pendingCount--; pendingCount == 0 {
+			done(answers)
+		}
+	}
+	if asksOwner {
+		pendingCount++
+		m.checkOwner(task.Owner.Name, task.ID, func(isWithinLargeMessage bool) {
+			answers.isWithinLargeMessage = isWithinLargeMessage
+			finishCheck()
+		})
+	}
 	m.checkStandby(planned.target, planned.task, func(isReady, hasLaunchFailed, isDownloading bool) {
+		answers.isReady, answers.hasLaunchFailed, answers.isDownloading = isReady, hasLaunchFailed, isDownloading
+		finishCheck()
+	})
+}
+
+func (m *mover) pollTarget(planned move, expectedEpoch uint64, done func(error)) {
+	m.checkReadiness(planned, func(answers readiness) {
 		task, target, err := m.validateMove(planned)
+		pollAgain := func() {
+			m.env.Clock.AfterFunc(readinessPollInterval, func() { m.pollTarget(planned, expectedEpoch, done) })
+		}
 		switch {
 		case err != nil || task.Owner == target.Member:
 			done(err)
@@ -78,15 +123,19 @@ func (m *mover) pollTarget(planned move, expectedEpoch uint64, done func(error))
 			done(errcode.New(errcode.Conflict, "move task %s: it was assigned to node %q during the move", task.ID, task.Owner.Name))
 		case task.Standby != planned.target:
 			done(errcode.New(errcode.Conflict, "move task %s: node %q became its standby during the move", task.ID, task.Standby))
-		case isReady:
-			m.finishMove(task, target, done)
-		case hasLaunchFailed:
+		case answers.hasLaunchFailed && !answers.isReady:
 			done(errLaunchFailed)
-		case m.env.Clock.Now() < planned.deadline, isDownloading && planned.isOptional: // Another target would start the download anew.
-			m.env.Clock.AfterFunc(readinessPollInterval, func() { m.pollTarget(planned, expectedEpoch, done) })
+		case answers.isWithinLargeMessage && m.env.Clock.Now() < planned.messageDeadline:
+			pollAgain()
+		case answers.isWithinLargeMessage && !planned.isRequested:
+			done(errWithinLargeMessage)
+		case answers.isReady:
+			m.finishMove(task, target, done)
+		case m.env.Clock.Now() < planned.deadline, answers.isDownloading && planned.isOptional: // Another target would start the download anew.
+			pollAgain()
 		case planned.isOptional:
 			done(errcode.New(errcode.Unavailable, "move task %s: node %q did not become ready", task.ID, planned.target))
-		case isDownloading:
+		case answers.isDownloading:
 			done(errcode.New(errcode.Unavailable, "move task %s: node %q is still downloading its artifacts; repeat the move later", task.ID, planned.target))
 		case m.newPlanner().NeedsLargeCopy(task, planned.target):
 			done(errcode.New(errcode.Unavailable, "move task %s: node %q is still copying its state; repeat the move later", task.ID, planned.target))
@@ -143,5 +192,5 @@ func (m *mover) submitOperation(operation controlstate.Operation, done func(erro
 
 // isTargetAtFault reports whether planned has ended with err because its target did not become ready.
 func (m *mover) isTargetAtFault(planned move, err error) bool {
-	return errors.Is(err, errLaunchFailed) || err != nil && m.env.Clock.Now() >= planned.deadline
+	return errors.Is(err, errLaunchFailed) || err != nil && !errors.Is(err, errWithinLargeMessage) && m.env.Clock.Now() >= planned.deadline
 }

@@ -29,6 +29,8 @@ type view struct {
 	moves    *moveTracker
 	// suspicionTimes holds when this node learned of each current suspicion.
 	suspicionTimes map[string]time.Duration
+	// checkOwner may be nil.
+	checkOwner OwnerCheck
 }
 
 // canAct reports whether this node may propose commands of its own accord.

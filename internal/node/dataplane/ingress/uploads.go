@@ -20,6 +20,10 @@ const (
 	// An upload without a request ends after uploadTimeout, or after contendedUploadTimeout if another one waits for its memory.
 	uploadTimeout          = 5 * time.Minute
 	contendedUploadTimeout = 30 * time.Second
+	// An upload is logged while it arrives once it has lasted for rateSampleTime, if its rate projects at least minLoggedUploadTime.
+	// Logging triples its traffic, and saves only its repetition after a failover.
+	rateSampleTime      = time.Second
+	minLoggedUploadTime = 5 * time.Second
 )
 
 // upload is a payload that arrives in ranges, ahead of the Publish that names it. It changes nothing else until then, so
@@ -27,9 +31,15 @@ const (
 type upload struct {
 	header *steplogpb.InputRange
 	// data is the start of the payload, and has capacity for all of it. checksum is that of data.
-	data        []byte
-	checksum    producerhash.Checksum
-	requestTime time.Duration
+	data                   []byte
+	checksum               producerhash.Checksum
+	startTime, requestTime time.Duration
+}
+
+// isLong reports whether u is worth logging.
+func (u *upload) isLong() bool {
+	elapsed := u.requestTime - u.startTime
+	return elapsed >= rateSampleTime && elapsed.Seconds()*float64(u.header.PayloadBytes) >= minLoggedUploadTime.Seconds()*float64(len(u.data))
 }
 
 // uploadTable is the part of a ProducerTable that stages large payloads.
@@ -56,7 +66,8 @@ func (p *ProducerTable) adoptInputPrefix() {
 }
 
 func (p *ProducerTable) addUpload(header *steplogpb.InputRange, data []byte) {
-	p.uploads[header.Producer] = &upload{header: header, data: data, checksum: producerhash.NewChecksum(data), requestTime: p.Env.Clock.Now()}
+	now := p.Env.Clock.Now()
+	p.uploads[header.Producer] = &upload{header: header, data: data, checksum: producerhash.NewChecksum(data), startTime: now, requestTime: now}
 	p.expiryAlarm.FireWithin(contendedUploadTimeout)
 }
 
@@ -196,10 +207,20 @@ func (p *ProducerTable) selectLoggedUpload() *upload {
 		return nil
 	}
 	uploads := platform.ListSortedValues(p.uploads)
-	if index := slices.IndexFunc(uploads, func(u *upload) bool { return p.MayLogInput(int64(u.header.PayloadBytes)) }); index >= 0 {
+	if index := slices.IndexFunc(uploads, func(u *upload) bool { return u.isLong() && p.MayLogInput(int64(u.header.PayloadBytes)) }); index >= 0 {
 		return uploads[index]
 	}
 	return nil
+}
+
+// HasActiveUpload reports whether a large payload is arriving, or waits for its step.
+func (p *ProducerTable) HasActiveUpload() bool {
+	for _, staged := range p.uploads {
+		if p.Env.Clock.Now()-staged.requestTime < contendedUploadTimeout {
+			return true
+		}
+	}
+	return p.queuedStagedBytes > 0
 }
 
 // Close stops the table's timer.

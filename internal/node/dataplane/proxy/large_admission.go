@@ -111,6 +111,11 @@ func (a *largeAdmission) evictStalledMessages() {
 	a.admitMessages()
 }
 
+// HoldsLargeMessage reports whether the inbox is receiving or buffering a message that exceeds the window of its edge.
+func (b *Inbox) HoldsLargeMessage() bool {
+	return slices.ContainsFunc(b.large.admitted, admittedMessage.isHeld)
+}
+
 // awaitsAdmission reports whether the incomplete message exceeds the window, and gets no further credit.
 func (s *Subscription) awaitsAdmission() bool {
 	return s.config.needsAdmission && s.assembler.payloadBytes > s.config.WindowBytes && s.admittedSequence != s.assembler.partial.Sequence

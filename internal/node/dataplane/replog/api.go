@@ -43,6 +43,12 @@ type PressureObserver interface {
 	OnDiskPressure()
 }
 
+// TransferObserver is an optional extension of Observer, for owners of large messages.
+type TransferObserver interface {
+	// IsWithinLargeMessage defers optional changes of followers, whose copy would compete with that message.
+	IsWithinLargeMessage() bool
+}
+
 // Status describes a Log to its user.
 type Status struct {
 	// Phase is one of "creating", "fencing", "adopting", "copying", "publishing", "open" and "closed".

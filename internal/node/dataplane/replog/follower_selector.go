@@ -40,7 +40,8 @@ type followerSelector struct {
 	// reviewAlarm makes a review due for all logs of the node.
 	reviewAlarm *platform.Alarm
 	// addFollower returns the state of a node that joins the replica set.
-	addFollower func(candidate ident.Member) *follower
+	addFollower          func(candidate ident.Member) *follower
+	isWithinLargeMessage func() bool
 
 	review reviewState
 	// deferralTime, if not zero, is since when a planned change has been waiting.
@@ -249,6 +250,8 @@ func (s *followerSelector) prepareChange(current []*follower, candidate ident.Me
 	s.deferralTime = cmp.Or(s.deferralTime, now)
 	isRequired := s.getCopyPurpose(current) == flowcontrol.PurposeRepair || now >= s.deferralTime+observationLifetime && s.repairs.isEmpty()
 	switch {
+	case !isRequired && s.isWithinLargeMessage():
+		s.reviewAlarm.FireWithin(scaleInterval(s.env, reviewDelay))
 	case !isRequired && budget.IsBehind():
 	case !s.hasAnsweredRecently(candidate.Name):
 		if mayProbe {

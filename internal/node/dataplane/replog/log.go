@@ -102,6 +102,10 @@ func newLog(service *Service, task *controlstate.Task, epoch uint64, observer Ob
 		session: &l.session, content: &l.content, disks: &l.disks, witnesses: l.witnesses,
 		control: service.control, placement: service.placement, repairs: &service.repairs,
 		reviewAlarm: service.reviewAlarm, addFollower: l.addFollower,
+		isWithinLargeMessage: func() bool {
+			observer, hasTransfers := l.observer.(TransferObserver)
+			return hasTransfers && observer.IsWithinLargeMessage()
+		},
 	}
 	return l
 }

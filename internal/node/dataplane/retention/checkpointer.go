@@ -164,7 +164,7 @@ func (c *Controller) StartCheckpoint(step *steplogpb.Step, taken Snapshot, revis
 	c.isStandbyWaiting = c.isStandbyWaiting || !NeedsHotStandby(c.checkpointBytes) && NeedsHotStandby(int64(snapshotBytes))
 	c.index, c.inputs, c.unsent = record.Index, c.Appender.State().CopyInputs(), taken.rest
 	c.lastChunkIndex, c.chunkCredit = record.LastIndex, 0
-	c.checkpointBytes = int64(record.EncodedBytes) + int64(c.unsent.remainingBytes)
+	c.checkpointBytes = record.CountCheckpointBytes() + int64(c.unsent.remainingBytes)
 	c.finishIfComplete()
 	return record
 }

@@ -40,3 +40,13 @@ func (s *unsentSnapshot) discard() {
 
 // CountFirstBytes returns the size of the part that the checkpoint's first record holds.
 func (s Snapshot) CountFirstBytes() int { return len(s.firstChunk) }
+
+// IsWhole reports whether the checkpoint's first record holds all of s.
+func (s Snapshot) IsWhole() bool { return s.rest.remainingBytes == 0 }
+
+// Discard frees a snapshot with which no checkpoint starts.
+func (s *Snapshot) Discard() {
+	if !s.IsWhole() {
+		s.rest.discard()
+	}
+}

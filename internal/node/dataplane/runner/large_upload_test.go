@@ -42,6 +42,25 @@ func (c *checksumTask) Restore(r io.Reader) error {
 	return err
 }
 
+// archiveTask emits the CRC-32 of all its inputs, which are its state.
+type archiveTask struct{ bytes.Buffer }
+
+func (a *archiveTask) Process(ctx task.Context, message task.Message) error {
+	a.Write(message.Payload)
+	ctx.Emit("", fmt.Append(nil, crc32.ChecksumIEEE(a.Bytes())))
+	return nil
+}
+
+func (a *archiveTask) Snapshot(w io.Writer) error {
+	_, err := w.Write(a.Bytes())
+	return err
+}
+
+func (a *archiveTask) Restore(r io.Reader) error {
+	_, err := a.ReadFrom(r)
+	return err
+}
+
 type uploadFixture struct {
 	*fixture
 	source  ident.TaskID
@@ -54,6 +73,7 @@ type uploadFixture struct {
 func startUploadFixture(t *testing.T, handler string) *uploadFixture {
 	cluster, err := simulator.StartCluster(simulator.Options{Seed: 1, NodeCount: 7, Handlers: task.Registry{
 		"stateful": func(task.Config) (task.Task, error) { return &checksumTask{}, nil },
+		"archive":  func(task.Config) (task.Task, error) { return &archiveTask{}, nil },
 		"stateless": task.Stateless(func(ctx task.Context, message task.Message) error {
 			return new(checksumTask).Process(ctx, message)
 		}),

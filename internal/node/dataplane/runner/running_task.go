@@ -34,6 +34,7 @@ type runningTask struct {
 	cursors   *egress.CursorTable
 	retention *retention.Controller
 	throttle  *admission.Throttle
+	steps     *stepper.Stepper
 	code      *supervisor.Running
 	transfers *statetransfer.Service
 
@@ -65,12 +66,12 @@ func newRunningTask(owned *ownedTask, history *steplog.History) *runningTask {
 		Env: env, Log: t.log, Retention: t.retention, Keyed: t.keyed, Outbox: t.outbox,
 		FreesInput: func() bool { return t.inbox.HasUpstream() || t.producers.HasSpooledMessage() },
 	})
-	steps := stepper.New(stepper.Config{
+	t.steps = stepper.New(stepper.Config{
 		Env: env, Appender: t.appender, Log: t.log, Inbox: t.inbox, Publishes: t.producers, Keyed: t.keyed,
 		Router: t.router, Retention: t.retention, Throttle: t.throttle, OnDeadLetter: func() { t.cursors.ReleaseEdge(steplog.DeadLetterEdge) },
 	})
 	t.code = supervisor.NewRunning(t.supervisor, supervisor.RunningConfig{
-		Appender: t.appender, Log: t.log, Router: t.router, Stepper: steps, ReleaseCode: t.releaseCode,
+		Appender: t.appender, Log: t.log, Router: t.router, Stepper: t.steps, ReleaseCode: t.releaseCode,
 		HasUnsentChunks: t.retention.HasUnsentChunks, CountKeyedBytes: t.keyed.CountLiveBytes, AwaitsImport: func() bool { return t.transfers.AwaitsImport() },
 	})
 	t.transfers = statetransfer.NewService(statetransfer.Config{

@@ -220,7 +220,7 @@ func (a *Appender) trackCheckpoint(record Record) {
 	case record.Checkpoint != nil:
 		a.openCheckpointIndex = record.Index
 		a.missingSnapshotBytes = record.Checkpoint.SnapshotBytes - uint64(len(record.Checkpoint.Data))
-		a.bytesSinceCheckpoint, a.emptyRecordCount = 0, 0
+		a.bytesSinceCheckpoint, a.emptyRecordCount = int64(record.EncodedBytes)-record.CountCheckpointBytes(), 0
 	case record.SnapshotChunk != nil:
 		a.missingSnapshotBytes -= uint64(len(record.SnapshotChunk.Data))
 	default:

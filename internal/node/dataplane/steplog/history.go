@@ -112,7 +112,8 @@ func (h *History) addEntry(entry replog.Entry) error {
 		h.MaxRevision, h.CheckpointTimers = record.Checkpoint.Revision, record.Checkpoint.State.GetTimers()
 		h.SnapshotBytes, h.foundSnapshotBytes = record.Checkpoint.SnapshotBytes, uint64(len(h.FirstChunk))
 		h.snapshotRecord.index, h.snapshotRecord.lastIndex = record.Index, record.LastIndex
-		h.CheckpointBytes = int64(record.EncodedBytes)
+		h.CheckpointBytes = record.CountCheckpointBytes()
+		h.bytesSinceCheckpoint += int64(record.EncodedBytes) - h.CheckpointBytes
 	case h.hasCheckpoint && record.SnapshotChunk.GetCheckpointIndex() == h.CheckpointIndex:
 		h.foundSnapshotBytes += uint64(len(record.SnapshotChunk.Data))
 		h.CheckpointBytes += int64(record.EncodedBytes)

@@ -34,6 +34,14 @@ func (r Record) Messages(yield func(Edge, Message) bool) {
 	}
 }
 
+// CountCheckpointBytes returns the size of a record that starts a checkpoint, without its step.
+func (r Record) CountCheckpointBytes() int64 {
+	if r.Step != nil {
+		return int64(r.Checkpoint.SizeVT())
+	}
+	return int64(r.EncodedBytes)
+}
+
 // Decoder turns consecutive entries into records. It skips the fragments of a record whose start was trimmed, or
 // whose end was lost in a failover. The zero Decoder is ready for use.
 type Decoder struct {

@@ -72,7 +72,7 @@ func (r LocalReplica) hasFragment(index, epoch uint64, ordinal uint32) bool {
 
 // CheckpointSummary describes a checkpoint without its snapshot.
 type CheckpointSummary struct {
-	// HasStep means that the task takes a checkpoint with every step, and replays none.
+	// HasStep means that the checkpoint commits with a step, which is never replayed.
 	HasStep       bool
 	SnapshotBytes uint64
 	Inputs        InputPositions

@@ -2,6 +2,7 @@ package steplog
 
 import (
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -140,12 +141,12 @@ func (r Record) HasLargePayload() bool {
 	if len(r.stored) > 0 || r.EncodedBytes <= LargePayloadBytes {
 		return len(r.stored) > 0
 	}
-	for _, output := range r.GetStep().GetOutputs() {
-		if len(output.Payload) > LargePayloadBytes {
-			return true
-		}
-	}
-	return false
+	return HasLargeOutput(r.GetStep())
+}
+
+// HasLargeOutput reports whether the payload of an output of step exceeds LargePayloadBytes.
+func HasLargeOutput(step *steplogpb.Step) bool {
+	return slices.ContainsFunc(step.GetOutputs(), func(output *steplogpb.Output) bool { return len(output.Payload) > LargePayloadBytes })
 }
 
 // hasSkippedInput reports whether a replay of r needs a payload that its Decoder has skipped.

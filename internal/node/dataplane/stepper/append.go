@@ -78,11 +78,16 @@ func (m *Machine) appendOutcome(outcome Outcome) {
 	switch {
 	case outcome.Append != nil:
 		outcome.Append()
-	case outcome.Snapshot != nil:
-		m.appendCheckpoint(outcome.Completed[0].Logged, *outcome.Snapshot)
+	case outcome.Snapshot != nil && outcome.Snapshot.IsWhole():
+		inputBytes := m.prepareBatch(outcome.Completed)
+		record := m.appendCheckpoint(outcome.Completed[0].Logged, *outcome.Snapshot)
+		m.finishBatch(outcome.Completed, outcome.HandlerTime-outcome.ChecksumTime, inputBytes, record.EncodedBytes)
 	case len(outcome.Completed) > 0:
-		m.appendBatch(outcome.Completed, outcome.HandlerTime-outcome.ChecksumTime)
+		if m.appendBatch(outcome.Completed, outcome.HandlerTime-outcome.ChecksumTime); outcome.Snapshot != nil {
+			m.appendCheckpoint(nil, *outcome.Snapshot)
+		}
 	}
+	m.trackLargeSteps(outcome.Completed)
 	m.scheduleCallbacks(outcome)
 	switch {
 	case outcome.Failed != nil:
@@ -94,8 +99,7 @@ func (m *Machine) appendOutcome(outcome Outcome) {
 	}
 }
 
-func (m *Machine) appendBatch(batch []*Step, handlerTime time.Duration) {
-	inputBytes := 0
+func (m *Machine) prepareBatch(batch []*Step) (inputBytes int) {
 	for _, pending := range batch {
 		delete(m.isolatedMessages, pending.Message.ID)
 		inputBytes += stepcodec.GetMessageSize(pending.Message)
@@ -103,15 +107,24 @@ func (m *Machine) appendBatch(batch []*Step, handlerTime time.Duration) {
 			step.UnixNanoseconds = m.Env.Clock.WallTime().UnixNano()
 		}
 	}
+	return inputBytes
+}
+
+func (m *Machine) appendBatch(batch []*Step, handlerTime time.Duration) {
+	inputBytes := m.prepareBatch(batch)
 	loggedBytes := m.appendSteps(batch)
-	m.Throttle.FinishBatch()
-	m.Retention.AddBatch(inputBytes, loggedBytes)
 	if m.needsReplay() {
 		m.backlog.Add(m.instance.Revision, len(batch), inputBytes, handlerTime)
 		m.Retention.AddChunkCredit(max(inputBytes, loggedBytes))
 	} else if m.Inbox.HasUpstream() {
 		m.releaseInputs(inputBytes)
 	}
+	m.finishBatch(batch, handlerTime, inputBytes, loggedBytes)
+}
+
+func (m *Machine) finishBatch(batch []*Step, handlerTime time.Duration, inputBytes, loggedBytes int) {
+	m.Throttle.FinishBatch()
+	m.Retention.AddBatch(inputBytes, loggedBytes)
 	m.sizer.addBatch(batch, handlerTime, loggedBytes, m.inputs.isInTimerRound)
 	if slices.ContainsFunc(batch, func(pending *Step) bool { return pending.hasDeadLetter }) {
 		m.OnDeadLetter()
@@ -183,7 +196,7 @@ func (m *Machine) appendFailure(pending *Step, err error) {
 }
 
 // appendCheckpoint starts a checkpoint. If step is not nil, the snapshot follows it, and both commit together.
-func (m *Machine) appendCheckpoint(step *steplogpb.Step, taken retention.Snapshot) {
+func (m *Machine) appendCheckpoint(step *steplogpb.Step, taken retention.Snapshot) steplog.Record {
 	record := m.Retention.StartCheckpoint(step, taken, m.instance.Revision)
 	if step != nil {
 		m.inputs.markLogged(record)
@@ -191,4 +204,5 @@ func (m *Machine) appendCheckpoint(step *steplogpb.Step, taken retention.Snapsho
 	m.isInitialCheckpoint, m.backlog = m.backlog.LacksInitialState, replay.Backlog{}
 	m.host.HandleCheckpoint()
 	m.Env.ScheduleAdvance()
+	return record
 }

@@ -42,6 +42,9 @@ func (m *Machine) Close() {
 	m.isClosed = true
 	m.inputs.timers.alarm.Stop()
 	m.operator.Close()
+	if m.unlogged != nil && m.unlogged.Snapshot != nil {
+		m.unlogged.Snapshot.Discard()
+	}
 }
 
 // GetKind returns which state the instance has.
@@ -154,8 +157,11 @@ func (m *Machine) runBatch(batch []*Step, limit executor.BatchLimit) {
 		}
 		m.inputs.trackRepeatingTimer(outcome.Completed)
 		m.inputs.returnSkipped(outcome.Skipped)
-		m.applyRetry(batch, &outcome)
-		m.appendWhenAdmitted(outcome)
+		if m.applyRetry(batch, &outcome); m.shouldCoverInput(outcome) {
+			m.coverInput(outcome)
+		} else {
+			m.appendWhenAdmitted(outcome)
+		}
 	})
 }
 

@@ -86,6 +86,7 @@ type Stepper struct {
 	retries              retrySeries
 	// isolatedMessages holds the ids of the pending messages whose group has failed. See groups.go.
 	isolatedMessages map[string]bool
+	largeSteps       LargeSteps
 }
 
 // New returns a Stepper.

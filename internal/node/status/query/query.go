@@ -53,6 +53,8 @@ type Service struct {
 	HasNeededArtifact func() bool
 	// IsDownloading, if not nil, is artifact.Service.IsDownloading.
 	IsDownloading func(task ident.TaskID) bool
+	// IsWithinLargeMessage, if not nil, is runner.Service.IsWithinLargeMessage.
+	IsWithinLargeMessage func(task ident.TaskID) bool
 	// IsUp, if not nil, reports whether the named node is up in this node's view.
 	IsUp func(name string) bool
 
@@ -102,6 +104,13 @@ func (s *Service) startCollection(c *collection) {
 func (s *Service) CheckStandby(node string, task ident.TaskID, done func(isReady, hasLaunchFailed, isDownloading bool)) {
 	s.CollectReports([]string{node}, &querypb.Request{StandbyTask: new(uint64(task))}, func(reports map[string]*querypb.Report) {
 		done(reports[node].GetIsStandbyReady(), reports[node].GetHasStandbyLaunchFailed(), reports[node].GetIsStandbyDownloading())
+	})
+}
+
+// CheckOwner reports whether the named node has answered that task is within a large message.
+func (s *Service) CheckOwner(node string, task ident.TaskID, done func(isWithinLargeMessage bool)) {
+	s.CollectReports([]string{node}, &querypb.Request{StandbyTask: new(uint64(task))}, func(reports map[string]*querypb.Report) {
+		done(reports[node].GetIsWithinLargeMessage())
 	})
 }
 

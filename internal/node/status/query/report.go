@@ -60,6 +60,7 @@ func (s *Service) sendReport(to string, requestID uint64, request *querypb.Reque
 		}
 	}
 	if task := ident.TaskID(request.GetStandbyTask()); request.StandbyTask != nil {
+		report.IsWithinLargeMessage = s.IsWithinLargeMessage != nil && s.IsWithinLargeMessage(task)
 		report.IsStandbyDownloading = s.IsDownloading != nil && s.IsDownloading(task)
 		report.IsStandbyReady, report.HasStandbyLaunchFailed = s.runner.IsStandbyReady(task) && !report.IsStandbyDownloading, s.runner.HasStandbyLaunchFailed(task)
 	}

@@ -461,6 +461,8 @@ type Report struct {
 	HasStandbyLaunchFailed bool          `protobuf:"varint,7,opt,name=has_standby_launch_failed,json=hasStandbyLaunchFailed,proto3" json:"has_standby_launch_failed,omitempty"`
 	// With Request.standby_task: the node is downloading artifacts of the task.
 	IsStandbyDownloading bool `protobuf:"varint,200,opt,name=is_standby_downloading,json=isStandbyDownloading,proto3" json:"is_standby_downloading,omitempty"`
+	// With Request.standby_task: the node owns the task, and a move would repeat the transfer of a large message.
+	IsWithinLargeMessage bool `protobuf:"varint,240,opt,name=is_within_large_message,json=isWithinLargeMessage,proto3" json:"is_within_large_message,omitempty"`
 	// With Request.replica_nodes: the node has an artifact in use that three other nodes have not confirmed.
 	HasNeededArtifact bool `protobuf:"varint,61,opt,name=has_needed_artifact,json=hasNeededArtifact,proto3" json:"has_needed_artifact,omitempty"`
 	// Those of Request.replica_nodes that are still up in the node's view, and that its logs may therefore choose.
@@ -571,6 +573,13 @@ func (x *Report) GetHasStandbyLaunchFailed() bool {
 func (x *Report) GetIsStandbyDownloading() bool {
 	if x != nil {
 		return x.IsStandbyDownloading
+	}
+	return false
+}
+
+func (x *Report) GetIsWithinLargeMessage() bool {
+	if x != nil {
+		return x.IsWithinLargeMessage
 	}
 	return false
 }
@@ -935,7 +944,7 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"isStateful\"V\n" +
 	"\x0fDelegatedReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12/\n" +
-	"\x06report\x18\x02 \x01(\v2\x17.furrow.query.v1.ReportR\x06report\"\xb6\x06\n" +
+	"\x06report\x18\x02 \x01(\v2\x17.furrow.query.v1.ReportR\x06report\"\xee\x06\n" +
 	"\x06Report\x12&\n" +
 	"\x0fdisk_used_bytes\x18\x01 \x01(\x03R\rdiskUsedBytes\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x02 \x01(\x03R\x11diskCapacityBytes\x121\n" +
@@ -946,7 +955,8 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\x10is_standby_ready\x18\x06 \x01(\bR\x0eisStandbyReady\x12B\n" +
 	"\rstart_outcome\x18F \x01(\v2\x1d.furrow.query.v1.StartOutcomeR\fstartOutcome\x129\n" +
 	"\x19has_standby_launch_failed\x18\a \x01(\bR\x16hasStandbyLaunchFailed\x125\n" +
-	"\x16is_standby_downloading\x18\xc8\x01 \x01(\bR\x14isStandbyDownloading\x12.\n" +
+	"\x16is_standby_downloading\x18\xc8\x01 \x01(\bR\x14isStandbyDownloading\x126\n" +
+	"\x17is_within_large_message\x18\xf0\x01 \x01(\bR\x14isWithinLargeMessage\x12.\n" +
 	"\x13has_needed_artifact\x18= \x01(\bR\x11hasNeededArtifact\x12'\n" +
 	"\x0fundrained_nodes\x18> \x03(\tR\x0eundrainedNodes\x12&\n" +
 	"\x0fhealthy_lags_ms\x182 \x03(\x04R\rhealthyLagsMs\x12(\n" +
