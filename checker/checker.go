@@ -119,7 +119,9 @@ func (c *Checker) Observe(record Record) {
 			c.flow.addLocalStep(record.Node, event)
 		}
 	case *Snapshotted:
-		c.instances.observeSnapshot(record.Node, event)
+		history := &c.flow.senders[event.Task].history
+		history.snapshotStep = max(history.snapshotStep, event.Step)
+		c.instances.observeSnapshot(record.Node, event, history.fixed.Step)
 	case *Restored:
 		c.instances.observeRestore(record.Node, event)
 	case *Closed:

@@ -17,6 +17,22 @@ func TestCorrectHistoriesHaveNoViolation(t *testing.T) {
 			h.record("", &Acknowledged{Message: published})
 			h.deliver(h.sink.process(output))
 		},
+		"snapshot and output replace a sampled message": func(h *testHistory) {
+			h.acknowledgeAfterOutputCopies(true, "a", "b", "c")
+		},
+		"source loses two snapshots with their steps": func(h *testHistory) {
+			h.allowFinalSnapshots()
+			h.forward(h.publish())
+			committed, first, second := h.source.takeSnapshot(), h.publishUnacknowledged(false), h.publishUnacknowledged(false)
+			for _, published := range []Message{first, second} {
+				h.source.process(published)
+				h.source.takeSnapshot()
+			}
+			h.source = h.startInstance(sourceTask, "c", 2).restore(committed)
+			for _, published := range []Message{first, second} {
+				h.record("", &Acknowledged{Message: h.forward(published)})
+			}
+		},
 		"replacement replays, and delivers an old log entry": func(h *testHistory) {
 			h.forward(h.publish())
 			snapshot, published := h.source.takeSnapshot(), h.publish()
@@ -114,6 +130,12 @@ func TestEachCheckCanFail(t *testing.T) {
 			h.record("c", &Synced{Digest: published.Digest})
 			h.forward(published)
 		}},
+		{"output without a snapshot replaces a message", Durability, "message 1 of test/source/producer", func(h *testHistory) {
+			h.acknowledgeAfterOutputCopies(false, "a", "b", "c")
+		}},
+		{"snapshot and output on two nodes replace a message", Durability, "message 1 of test/source/producer", func(h *testHistory) {
+			h.acknowledgeAfterOutputCopies(true, "a", "b")
+		}},
 		{"acknowledged message is lost", Durability, "never reached test/source/0", func(h *testHistory) { h.publish() }},
 		{"output is lost", Durability, "never reached test/sink/0", func(h *testHistory) { h.source.process(h.publish()) }},
 		{"result is lost", Durability, "never reached the consumer", func(h *testHistory) {
@@ -156,6 +178,15 @@ func TestEachCheckCanFail(t *testing.T) {
 			h.record("b", &Faulted{})
 			h.source = h.startInstance(sourceTask, "a", 1)
 			h.source.replay(published)
+			h.forward(h.publish())
+		}},
+		{"recovery from before an accepted final snapshot", LocalRecovery, "recovered from step 0", func(h *testHistory) {
+			h.allowFinalSnapshots()
+			first := h.forward(h.publish())
+			h.source.takeSnapshot()
+			h.source.takeSnapshot()
+			h.source = h.startInstance(sourceTask, "c", 2)
+			h.source.replay(first)
 			h.forward(h.publish())
 		}},
 		{"replay from before the checkpoint", LocalRecovery, "recovered from step 0", func(h *testHistory) {

@@ -77,6 +77,8 @@ type emission struct {
 	slot *slot
 	// verifiedCopyCount is the most copies that any acceptance has required.
 	verifiedCopyCount int
+	// readingSteps holds the steps that have read a published message. They are those of stateful tasks.
+	readingSteps []*step
 	// localSteps holds, by stage, the steps of the per-node tasks that have read the message.
 	localSteps map[int]localStep
 }
@@ -119,13 +121,16 @@ func (f *flow) acknowledge(message Message) {
 		return
 	}
 	endpoint := f.topology.Endpoints[message.Sender]
-	if reader := f.selectReader(message, endpoint.Pipeline, endpoint.Stage); f.senders[reader].keyed != nil {
+	switch reader := f.selectReader(message, endpoint.Pipeline, endpoint.Stage); {
+	case f.senders[reader].keyed != nil:
 		published.slot.accepted = published
 		f.checkKeyedAcknowledgement(reader, message)
-	} else if f.topology.IsPerNode(reader) {
+	case f.topology.IsPerNode(reader):
 		published.slot.accepted = published
 		f.acceptDerived(published)
-	} else {
+	case len(published.syncedNodes) < requiredCopies && f.isReplacedBySnapshot(reader, published):
+		f.accept(published, 0)
+	default:
 		f.accept(published, requiredCopies)
 	}
 	f.senders[message.Sender].unacknowledgedCount--

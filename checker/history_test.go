@@ -28,6 +28,8 @@ type testInstance struct {
 	ballot      uint64
 	position    Position
 	outputCount uint64
+
+	hasSampledOutputs bool
 }
 
 func newTestHistory() *testHistory {
@@ -67,6 +69,27 @@ func (h *testHistory) publish() Message {
 	return message
 }
 
+func (h *testHistory) allowFinalSnapshots() {
+	h.findings.topology.Pipelines[0].Stages[0].HasFinalSnapshots = true
+}
+
+// acknowledgeAfterOutputCopies passes a sampled message that no node has fsynced. Its output gets a third copy only afterwards.
+func (h *testHistory) acknowledgeAfterOutputCopies(hasSnapshot bool, nodes ...string) {
+	h.allowFinalSnapshots()
+	h.source.hasSampledOutputs = true
+	published := h.publishUnacknowledged(true)
+	output := h.source.process(published)
+	if hasSnapshot {
+		h.source.takeSnapshot()
+	}
+	for _, node := range nodes {
+		h.record(node, &Synced{Digest: output.Digest})
+	}
+	h.record("", &Acknowledged{Message: published})
+	h.record("c", &Synced{Digest: output.Digest})
+	h.deliver(h.sink.process(output))
+}
+
 func (h *testHistory) deliver(result Message) { h.record("", &Delivered{Message: result}) }
 
 // forward passes a published message through the present source and sink to the consumer.
@@ -82,6 +105,7 @@ func (i *testInstance) runStep(input Message, isReplay, hasOutput bool) (output 
 	if hasOutput {
 		i.outputCount++
 		output = Message{Sender: i.task, Sequence: i.outputCount, Epoch: i.epoch, Digest: i.history.drawUnique(), Size: input.Size}
+		output.IsSampled = i.hasSampledOutputs
 	}
 	if hasOutput && !isReplay {
 		stepped.Outputs = []Message{output}

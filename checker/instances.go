@@ -27,8 +27,8 @@ type instanceTable struct {
 type instance struct {
 	// rank is zero until the instance is active.
 	rank instanceRank
-	// lastSnapshotStep is that of the last snapshot that certainly started a checkpoint.
-	lastSnapshotStep uint64
+	// startedSteps holds the steps of the snapshots that certainly started a checkpoint, and are not known to have committed.
+	startedSteps []uint64
 	// hasStepped is false at the start and after a restore. resumedAt is the step count from which the instance then
 	// continued, and checkpointAtResume the task's checkpointStep at the restore, or else at the first step.
 	hasStepped, isRestored        bool
@@ -48,7 +48,8 @@ type taskInstances struct {
 	newestBallot uint64
 	newestNode   string
 	// checkpointStep is the step of the newest checkpoint that is known to have committed. A commit cannot be seen
-	// from outside, but an instance has one checkpoint in progress at a time, so its next snapshot implies it.
+	// from outside, but an instance has one checkpoint in progress at a time, so its next snapshot implies it. With
+	// Stage.HasFinalSnapshots it may have several, so the step of the earlier snapshot must be fixed too.
 	checkpointStep uint64
 	// snapshotSteps holds the steps after checkpointStep at which any instance has taken a snapshot.
 	snapshotSteps []uint64
@@ -131,9 +132,11 @@ func (t *instanceTable) activate(node string, current *instance, event *Stepped)
 	task.newest, task.newestSince, task.newestNode = current.rank, t.now, node
 }
 
-func (t *instanceTable) observeSnapshot(node string, event *Snapshotted) {
+func (t *instanceTable) observeSnapshot(node string, event *Snapshotted, fixedStep uint64) {
 	current, task := t.getInstance(node, event.Instance), &t.tasks[event.Task]
-	task.checkpointStep = max(task.checkpointStep, current.lastSnapshotStep)
+	for len(current.startedSteps) > 0 && (!t.topology.hasFinalSnapshots(event.Task) || current.startedSteps[0] <= fixedStep) {
+		task.checkpointStep, current.startedSteps = max(task.checkpointStep, current.startedSteps[0]), current.startedSteps[1:]
+	}
 	task.snapshotSteps = slices.DeleteFunc(task.snapshotSteps, func(step uint64) bool { return step <= task.checkpointStep })
 	// A replay repeats the snapshots of earlier instances, even after its last step, and even if their checkpoints never
 	// completed. Such a snapshot starts no checkpoint.
@@ -142,7 +145,7 @@ func (t *instanceTable) observeSnapshot(node string, event *Snapshotted) {
 		task.snapshotSteps = append(task.snapshotSteps, event.Step)
 	}
 	if !isRepeated || current.isActive() {
-		current.lastSnapshotStep = event.Step
+		current.startedSteps = append(current.startedSteps, event.Step)
 	}
 }
 

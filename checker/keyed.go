@@ -147,10 +147,9 @@ func (f *flow) checkKeyedAcknowledgement(task EndpointID, published Message) {
 	if input == nil || len(input.newest.outputs) == 0 {
 		return
 	}
-	mayBeDurable := func(version *emission) bool {
-		return !version.message.IsSampled || len(version.syncedNodes) >= requiredCopies
-	}
-	if !slices.ContainsFunc(input.steps, func(candidate *keyedStep) bool { return slices.ContainsFunc(candidate.outputs[0], mayBeDurable) }) {
+	if !slices.ContainsFunc(input.steps, func(candidate *keyedStep) bool {
+		return slices.ContainsFunc(candidate.outputs[0], (*emission).mayBeDurable)
+	}) {
 		f.report(Durability, "message %d of %v was acknowledged before three nodes had fsynced its output", published.Sequence, published.Sender)
 	}
 }

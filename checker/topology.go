@@ -19,6 +19,8 @@ type Stage struct {
 	SpoolingProducerCount int
 	// IsKeyed means that the tasks keep their state in entries under the keys of their inputs.
 	IsKeyed bool
+	// HasFinalSnapshots means that the stage has no inputs, and may commit a batch with a snapshot instead of its messages.
+	HasFinalSnapshots bool
 	// IsPerNode means that task N runs on the node of spooling producer N. The stage is not keyed, and has no other producers.
 	IsPerNode bool
 }
@@ -82,6 +84,10 @@ func (t *Topology) addEndpoints(endpoint Endpoint, count int) []EndpointID {
 		t.Endpoints = append(t.Endpoints, endpoint)
 	}
 	return ids
+}
+
+func (t *Topology) hasFinalSnapshots(task EndpointID) bool {
+	return t.Pipelines[t.Endpoints[task].Pipeline].Stages[t.Endpoints[task].Stage].HasFinalSnapshots
 }
 
 // IsKeyed reports whether id is a task of a keyed stage.

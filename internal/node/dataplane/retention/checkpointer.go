@@ -149,14 +149,15 @@ func (c *Controller) getStandby() string {
 	return ""
 }
 
-// StartCheckpoint appends the first record of a checkpoint. With a step, that record holds the whole snapshot.
-func (c *Controller) StartCheckpoint(step *steplogpb.Step, taken Snapshot, revision uint64) steplog.Record {
+// StartCheckpoint adds the start of a checkpoint to content, and passes that and onApply to Appender.AppendBatch. If content
+// has steps, it must take the whole snapshot.
+func (c *Controller) StartCheckpoint(content *steplogpb.Record, onApply func(steplog.Record), taken Snapshot, revision uint64) steplog.Record {
 	snapshotBytes := len(taken.firstChunk) + taken.rest.remainingBytes
-	checkpoint := &steplogpb.Checkpoint{
+	content.Checkpoint = &steplogpb.Checkpoint{
 		HasSnapshot: taken.hasState, SnapshotBytes: uint64(snapshotBytes), Data: taken.firstChunk, Revision: revision,
 	}
 	c.stepBytes += c.Appender.CountEmptyRecordBytes()
-	record := c.Appender.Append(&steplogpb.Record{Step: step, Checkpoint: checkpoint})
+	record := c.Appender.AppendBatch(content, onApply)
 
 	c.Env.Logger.Debug("checkpoint started", "task", c.Env.ID, "index", record.Index)
 	c.uncommittedCount++

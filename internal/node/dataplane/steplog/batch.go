@@ -9,7 +9,7 @@ import (
 // minBatchFragmentBytes is small, because a batch frees the send window only as its entries commit.
 const minBatchFragmentBytes = 30 << 10
 
-// NewBatchRecord returns one record for steps, all of which need replay, and moves their outputs to it.
+// NewBatchRecord returns one record for steps, and moves their outputs to it. All need replay, unless it gets a checkpoint.
 func NewBatchRecord(steps []*steplogpb.Step) *steplogpb.Record {
 	record := &steplogpb.Record{Step: &steplogpb.Step{}}
 	for _, step := range steps {
@@ -17,6 +17,13 @@ func NewBatchRecord(steps []*steplogpb.Step) *steplogpb.Record {
 		record.Step.Outputs, step.Outputs = append(record.Step.Outputs, step.Outputs...), nil
 	}
 	return record
+}
+
+// applyBatch is apply for a record that may be a batch.
+func (s *State) applyBatch(record Record) {
+	for _, part := range record.splitBatch() {
+		s.apply(part)
+	}
 }
 
 // selectFragmentBytes returns the size above which r is fragmented. A batch stays within maxReadFragments if it can.
@@ -55,6 +62,7 @@ func (r Record) splitBatch() []Record {
 		parts[index] = Record{Record: &steplogpb.Record{Step: batched.Step, ElapsedNanoseconds: 1}, Index: r.Index, LastIndex: r.LastIndex, Epoch: r.Epoch, stored: r.stored}
 	}
 	parts[0].ElapsedNanoseconds = max(0, r.ElapsedNanoseconds-int64(len(parts)-1))
+	parts[0].ClockMs = r.ClockMs
 	return parts
 }
 

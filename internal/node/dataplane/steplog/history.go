@@ -105,7 +105,7 @@ func (h *History) addEntry(entry replog.Entry) error {
 
 	switch {
 	case record.Index == h.CheckpointIndex && record.Checkpoint != nil:
-		// A step in this record precedes the snapshot, so it is applied below and never replayed.
+		// The steps in this record precede the snapshot, so they are applied below and never replayed.
 		h.hasCheckpoint, h.SnapshotRevision = true, record.Checkpoint.Revision
 		h.State = decodeState(record.Checkpoint.State)
 		h.HasSnapshot, h.FirstChunk = record.Checkpoint.HasSnapshot, record.Checkpoint.Data
@@ -146,7 +146,7 @@ func (h *History) addEntry(entry replog.Entry) error {
 	if h.prefix.isInputOf(record.Step) {
 		h.prefix = InputPrefix{}
 	}
-	h.State.apply(record)
+	h.State.applyBatch(record)
 	h.MaxRevision = max(h.MaxRevision, h.State.minRevision, layout.GetRevision(h.State.layoutVersion))
 	return nil
 }

@@ -151,6 +151,9 @@ func (m *logModel) ContinueCheckpoint(t *rapid.T) {
 	record := &steplogpb.Record{Checkpoint: &steplogpb.Checkpoint{HasSnapshot: true, SnapshotBytes: uint64(len(m.openSnapshot))}}
 	if rapid.Bool().Draw(t, "hasStep") {
 		record.Step, record.Checkpoint.Data = drawStep(t), m.openSnapshot
+	} else if steps := rapid.SliceOfN(rapid.Custom(drawStep), 0, 2).Draw(t, "steps"); len(steps) > 0 {
+		batch := NewBatchRecord(steps)
+		record.Step, record.BatchedSteps, record.Checkpoint.Data = batch.Step, batch.BatchedSteps, m.openSnapshot
 	} else {
 		record.Checkpoint.Data, m.unsent = m.openSnapshot[:1], m.openSnapshot[1:]
 	}

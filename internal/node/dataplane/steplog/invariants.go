@@ -29,12 +29,12 @@ func (a *Appender) assertRecord(content *steplogpb.Record) {
 	switch chunk, batch := content.SnapshotChunk, content.BatchedSteps; {
 	case changeCount > 1:
 		panicAt(index, "the record has %d kinds of changes, expected at most 1", changeCount)
-	case content.Checkpoint != nil && (len(batch) > 0 || content.Step != nil && uint64(len(content.Checkpoint.Data)) != content.Checkpoint.SnapshotBytes):
-		panicAt(index, "a checkpoint may share a record only with one step, and with its whole snapshot")
+	case content.Checkpoint != nil && content.Step != nil && uint64(len(content.Checkpoint.Data)) != content.Checkpoint.SnapshotBytes:
+		panicAt(index, "a checkpoint may share a record with steps only if that has its whole snapshot")
 	case chunk != nil && (chunk.CheckpointIndex != a.openCheckpointIndex || uint64(len(chunk.Data)) > a.missingSnapshotBytes):
 		panicAt(index, "the chunk has %d bytes for checkpoint %d, expected at most %d for checkpoint %d",
 			len(chunk.Data), chunk.CheckpointIndex, a.missingSnapshotBytes, a.openCheckpointIndex)
-	case len(batch) > 0 && batch[len(batch)-1].Step.StateChecksum == 0:
+	case len(batch) > 0 && content.Checkpoint == nil && batch[len(batch)-1].Step.StateChecksum == 0:
 		panicAt(index, "the last of %d batched steps has no state checksum", len(batch))
 	case content.Cursor != nil && !content.Cursor.IsDeleted:
 		edge, sequence := Edge(content.Cursor.Edge), content.Cursor.Position.GetSequence()

@@ -41,7 +41,7 @@ func LoadCheckpointInputs(log Reader, lastIndex uint64, done func(InputPositions
 			if len(first) == 0 {
 				return
 			}
-			if record, isComplete, _ := new(Decoder).Decode(first[0]); isComplete && record.Checkpoint.GetHasSnapshot() {
+			if record, isComplete, _ := new(Decoder).Decode(first[0]); isComplete && record.Checkpoint.GetHasSnapshot() && record.checkBatch() == nil {
 				done(summarizeCheckpoint(record).Inputs)
 			}
 		})

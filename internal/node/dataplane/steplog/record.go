@@ -34,7 +34,7 @@ func (r Record) Messages(yield func(Edge, Message) bool) {
 	}
 }
 
-// CountCheckpointBytes returns the size of a record that starts a checkpoint, without its step.
+// CountCheckpointBytes returns the size of a record that starts a checkpoint, without its steps.
 func (r Record) CountCheckpointBytes() int64 {
 	if r.Step != nil {
 		return int64(r.Checkpoint.SizeVT())

@@ -96,7 +96,7 @@ func (r LocalReplica) ReadCheckpoint(index uint64) (CheckpointSummary, bool) {
 		return CheckpointSummary{}, false
 	}
 	record, found := r.ReadRecord(index, entry.Epoch)
-	if !found || record.Checkpoint == nil {
+	if !found || record.Checkpoint == nil || record.checkBatch() != nil {
 		return CheckpointSummary{}, false
 	}
 	return summarizeCheckpoint(record), true
@@ -104,7 +104,7 @@ func (r LocalReplica) ReadCheckpoint(index uint64) (CheckpointSummary, bool) {
 
 func summarizeCheckpoint(record Record) CheckpointSummary {
 	state := decodeState(record.Checkpoint.State)
-	state.apply(record)
+	state.applyBatch(record)
 	hasKeyedState := state.keyedStartIndex != 0 && !record.Checkpoint.HasSnapshot
 	return CheckpointSummary{HasStep: record.Step != nil, SnapshotBytes: record.Checkpoint.SnapshotBytes, Inputs: state.inputs, HasKeyedState: hasKeyedState}
 }

@@ -44,6 +44,7 @@ func (m *Machine) appendWhenAdmitted(outcome Outcome) {
 	size.CanRequeue = !size.StartsWithTimer && first.control == nil && outcome.Err == nil && first.Logged.Input != nil
 	for _, pending := range outcome.Completed {
 		size.AddStep(int64(stepcodec.GetMessageSize(pending.Message)), int64(pending.Logged.SizeVT())+keyedstate.MeasureWrites(pending.Writes), int64(snapshotBytes))
+		snapshotBytes = 0
 	}
 	m.unlogged = &unloggedBatch{Outcome: outcome, size: size}
 	m.Throttle.StartBatch(&m.unlogged.size)
@@ -69,7 +70,7 @@ func (m *Machine) AdvanceBatch() {
 		m.host.RestartInstance()
 	case admission.Wait:
 		if !m.needsReplay() && m.Throttle.IsBlocked() && m.admitCheckpoint(false) {
-			m.appendCheckpoint(nil, retention.Snapshot{})
+			m.appendCheckpoint(&steplogpb.Record{}, retention.Snapshot{})
 		}
 	}
 }
@@ -80,11 +81,11 @@ func (m *Machine) appendOutcome(outcome Outcome) {
 		outcome.Append()
 	case outcome.Snapshot != nil && outcome.Snapshot.IsWhole():
 		inputBytes := m.prepareBatch(outcome.Completed)
-		record := m.appendCheckpoint(outcome.Completed[0].Logged, *outcome.Snapshot)
+		record := m.appendCheckpoint(newCoveredRecord(outcome.Completed), *outcome.Snapshot)
 		m.finishBatch(outcome.Completed, outcome.HandlerTime-outcome.ChecksumTime, inputBytes, record.EncodedBytes)
 	case len(outcome.Completed) > 0:
 		if m.appendBatch(outcome.Completed, outcome.HandlerTime-outcome.ChecksumTime); outcome.Snapshot != nil {
-			m.appendCheckpoint(nil, *outcome.Snapshot)
+			m.appendCheckpoint(&steplogpb.Record{}, *outcome.Snapshot)
 		}
 	}
 	m.trackLargeSteps(outcome.Completed)
@@ -195,12 +196,13 @@ func (m *Machine) appendFailure(pending *Step, err error) {
 	m.host.HandleMessageFailure(failure)
 }
 
-// appendCheckpoint starts a checkpoint. If step is not nil, the snapshot follows it, and both commit together.
-func (m *Machine) appendCheckpoint(step *steplogpb.Step, taken retention.Snapshot) steplog.Record {
-	record := m.Retention.StartCheckpoint(step, taken, m.instance.Revision)
-	if step != nil {
-		m.inputs.markLogged(record)
-	}
+// appendCheckpoint starts a checkpoint. The snapshot follows the steps of content, if it has any, and commits with them.
+func (m *Machine) appendCheckpoint(content *steplogpb.Record, taken retention.Snapshot) steplog.Record {
+	record := m.Retention.StartCheckpoint(content, func(part steplog.Record) {
+		if part.Step != nil {
+			m.inputs.markLogged(part)
+		}
+	}, taken, m.instance.Revision)
 	m.isInitialCheckpoint, m.backlog = m.backlog.LacksInitialState, replay.Backlog{}
 	m.host.HandleCheckpoint()
 	m.Env.ScheduleAdvance()

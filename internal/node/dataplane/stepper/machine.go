@@ -26,6 +26,8 @@ type Machine struct {
 	// isBusy means that a call of the operator has been pending since callStartTime.
 	isBusy        bool
 	callStartTime time.Duration
+	// snapshotTime is the duration of the last snapshot.
+	snapshotTime time.Duration
 	// unlogged is nil unless steps wait for disk space.
 	unlogged *unloggedBatch
 	// isInitialCheckpoint means that no step could be replayed without the last checkpoint, so steps wait for its chunks.
@@ -106,13 +108,20 @@ func (m *Machine) admitCheckpoint(isRequired bool) bool {
 }
 
 func (m *Machine) takeCheckpoint() {
-	m.isBusy, m.callStartTime = true, m.Env.Clock.Now()
-	m.operator.TakeSnapshot(retention.ChunkBytes, func(taken retention.Snapshot, err error) {
-		if m.isBusy = false; err != nil {
+	m.takeSnapshot(retention.ChunkBytes, func(taken retention.Snapshot, err error) {
+		if err != nil {
 			m.host.HandleInstanceError("take a snapshot", err)
 		} else {
-			m.appendCheckpoint(nil, taken)
+			m.appendCheckpoint(&steplogpb.Record{}, taken)
 		}
+	})
+}
+
+func (m *Machine) takeSnapshot(maxFirstBytes int, done func(retention.Snapshot, error)) {
+	m.isBusy, m.callStartTime = true, m.Env.Clock.Now()
+	m.operator.TakeSnapshot(maxFirstBytes, func(taken retention.Snapshot, err error) {
+		m.isBusy, m.snapshotTime = false, m.Env.Clock.Now()-m.callStartTime
+		done(taken, err)
 	})
 }
 
@@ -157,8 +166,8 @@ func (m *Machine) runBatch(batch []*Step, limit executor.BatchLimit) {
 		}
 		m.inputs.trackRepeatingTimer(outcome.Completed)
 		m.inputs.returnSkipped(outcome.Skipped)
-		if m.applyRetry(batch, &outcome); m.shouldCoverInput(outcome) {
-			m.coverInput(outcome)
+		if m.applyRetry(batch, &outcome); m.needsFinalSnapshot(outcome) {
+			m.appendWithFinalSnapshot(outcome)
 		} else {
 			m.appendWhenAdmitted(outcome)
 		}

@@ -74,7 +74,7 @@ type Step struct {
 type Outcome struct {
 	// Completed holds the steps to log, in their order. Skipped holds the inputs that are still pending.
 	Completed, Skipped []*Step
-	// Snapshot, if not nil, follows the only completed step. If it is whole, both commit together.
+	// Snapshot, if not nil, follows the completed steps. If it is whole, all commit together.
 	Snapshot *retention.Snapshot
 	// Append, if not nil, logs the completed steps instead of the Machine, once they fit on the disks.
 	Append func()

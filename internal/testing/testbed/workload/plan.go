@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"furrow.example/furrow/checker"
+	"furrow.example/furrow/internal/node/dataplane/retention"
 	"furrow.example/furrow/internal/testing/testbed/scenario"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
@@ -70,6 +71,7 @@ func convertStages(template *scenario.Pipeline) []checker.Stage {
 	stages := make([]checker.Stage, len(template.Stages))
 	for index, stage := range template.Stages {
 		stages[index] = checker.Stage{Name: stage.Name, Parallelism: stage.Parallelism, IsKeyed: stage.StateEntrySize > 0, IsPerNode: stage.PerNode}
+		stages[index].HasFinalSnapshots = len(stage.Inputs) == 0 && !retention.NeedsHotStandby(int64(stage.StateSize))
 		for _, input := range stage.Inputs {
 			stages[index].Inputs = append(stages[index].Inputs, findStage(template, input))
 		}

@@ -317,7 +317,7 @@ type Record struct {
 	// If set, the new State.code_kind.
 	CodeKind CodeKind `protobuf:"varint,111,opt,name=code_kind,json=codeKind,proto3,enum=furrow.steplog.v1.CodeKind" json:"code_kind,omitempty"`
 	// Steps that share a state checksum, and so commit together. All need replay. Their outputs are those of step, which
-	// has no other field.
+	// has no other field. From protocol version 4, the record may also have the checkpoint that covers them, and none needs replay.
 	BatchedSteps []*BatchedStep `protobuf:"bytes,112,rep,name=batched_steps,json=batchedSteps,proto3" json:"batched_steps,omitempty"`
 	// From protocol version 4: continues the log's prefix of a published payload. At offset 0, it replaces that prefix, and
 	// only then has the fields that describe the payload. A checkpoint ends the prefix.
@@ -812,7 +812,7 @@ type Step struct {
 	HasControlInput bool `protobuf:"varint,61,opt,name=has_control_input,json=hasControlInput,proto3" json:"has_control_input,omitempty"`
 	// The step has no input, and a source has read this many messages in it.
 	SourceInputCount uint32 `protobuf:"varint,230,opt,name=source_input_count,json=sourceInputCount,proto3" json:"source_input_count,omitempty"`
-	// Only in a collector: the step also consumes this many messages of its producer that precede its input.
+	// Only without needs_replay: the step also consumes this many messages of its producer that precede its input.
 	MergedInputCount uint32 `protobuf:"varint,220,opt,name=merged_input_count,json=mergedInputCount,proto3" json:"merged_input_count,omitempty"`
 	// The executor.Evidence of a step that needs replay, and the CRC-32 of its executor.Traits.Runtime.
 	SnapshotCount   uint32 `protobuf:"varint,20,opt,name=snapshot_count,json=snapshotCount,proto3" json:"snapshot_count,omitempty"`
