@@ -84,6 +84,10 @@ func runDefinitionBenchmark(b *testing.B, name string, definition scenario.Scena
 				b.ReportMetric(pipeline.Latency.P50, name+"-p50-ms")
 				b.ReportMetric(pipeline.Latency.P99, name+"-p99-ms")
 			}
+			if len(result.Pipelines) > 1 && pipeline.Failover.Count > 0 {
+				b.ReportMetric(pipeline.Failover.P50, name+"-failover-p50-ms")
+				b.ReportMetric(pipeline.Failover.P99, name+"-failover-p99-ms")
+			}
 		}
 		if result.Mesh != nil {
 			b.ReportMetric(100*result.Mesh.Cells.HighestUtilization, "busiest-cell-%")
