@@ -38,8 +38,8 @@ var scarcityCatalog = []defect{{
 			mutated:  "return isShort || l == nil",
 		},
 		{
-			file:     "internal/network/transport/lane.go",
-			original: "id <= laneUrgent && p.lanes[id].isDuplicate(message, p.path.IsStalled())",
+			file:     "internal/network/transport/admission.go",
+			original: "l.rank == rankUrgent && l.isDuplicate(message, p.path.IsStalled())",
 			mutated:  "false",
 		},
 		{
