@@ -5,7 +5,6 @@
 ## Loss or wrong answer
 
 - On a starved host, one run of `field_half` on `005bf5f` [reported P1](decisions/fault-scenarios.md#the-last-code) for a step that ran again. It is not traced, so its cause may remain. All messages arrived.
-- A second deletion of WAL files, between their restoration and the node's next open, finds no descriptor that holds them. The disk then counts as lost or rolled back.
 
 ## Hang
 

@@ -26,3 +26,14 @@ took 0.7 to 1.6 ms in both forms. Each batch of a subprocess task has one more `
 and would then be retried without end.
 
 **Tests.** `paths_test.go` in `wal`, `directory_test.go` in `daemon`, `deleted_files_test.go` in `subprocess`, `TestArtifactIsUnpackedAgainAfterADeletion`.
+
+## A second deletion
+
+**Found by** a model, by reading. `TestDeletionBetweenARestorationAndTheNextOpenLosesNothing` reproduced it: the node came back with an empty disk.
+
+**Cause.** The restoration closed each copy, and the restart opened it again by its path. So did the restarts after damage and after a lack of space.
+
+**Fix.** The daemon no longer closes a store between two incarnations. The next one takes over its descriptors, whether or not their paths exist, and a restoration
+keeps the copies open. A deletion during a restoration repeats that.
+
+**Rejected.** Keeping the old descriptors beside the new ones until the open has succeeded. The WAL may use half of the descriptor limit, so that could exhaust it.

@@ -32,6 +32,9 @@ type Options struct {
 	Committer vfs.Committer
 	// Directory must exist, and no other process may use it.
 	Directory string
+	// Predecessor, if not nil, is the last store of Directory, which has ended and is not closed. If Open succeeds, it takes
+	// over that store's files, also those that another program has deleted.
+	Predecessor *Store
 	// LimitBytes bounds the total size of the files.
 	LimitBytes int64
 	// MaxFileCount, if not 0, bounds the number of open files at that size.
@@ -54,7 +57,11 @@ func Open(options Options) (*Store, error) {
 	if options.LimitBytes < MinLimitBytes {
 		return nil, fmt.Errorf("disk limit of %d bytes is below the minimum of %d", options.LimitBytes, MinLimitBytes)
 	}
-	content, err := openDirectory(options.FS, options.Directory)
+	var inherited []*segmentFile
+	if options.Predecessor != nil {
+		inherited = options.Predecessor.pool.listOpenFiles()
+	}
+	content, err := openDirectory(options.FS, options.Directory, inherited...)
 	if isOutOfDescriptors(err) {
 		return nil, fmt.Errorf("%w: %w", ErrTooFewDescriptors, err)
 	} else if err != nil {
@@ -63,6 +70,9 @@ func Open(options Options) (*Store, error) {
 	store, err := recoverStore(options, content)
 	if err != nil {
 		return nil, errors.Join(err, content.close())
+	}
+	for _, file := range inherited {
+		options.Predecessor.pool.setFileOpen(file, false)
 	}
 	return store, nil
 }

@@ -84,6 +84,7 @@ func (s *Store) HasMissingFiles() bool {
 
 // RestoreMissingFiles writes the missing segments to their paths again, from the open descriptors. It must be called
 // between the end of Run and Close, and Options.Directory must exist. It writes nothing if any file has been replaced or truncated.
+// The store then holds the copies open, so the call can be repeated after another deletion.
 func (s *Store) RestoreMissingFiles() (restoredCount int, err error) {
 	pool := s.pool
 	var missing []*segment
@@ -107,20 +108,24 @@ func (s *Store) RestoreMissingFiles() (restoredCount int, err error) {
 	// With the newest segment first, a start after an interruption finds a gap, and not an earlier state of the disk.
 	slices.SortFunc(missing, func(a, b *segment) int { return cmp.Compare(b.header.Sequence, a.header.Sequence) })
 	for index, found := range missing {
-		if err := errors.Join(found.file.copyToPath(pool.fs), pool.fs.SyncDirectory(pool.directory), pool.closeFile(found.file)); err != nil {
+		if err := errors.Join(found.file.moveToPath(pool.fs), pool.fs.SyncDirectory(pool.directory)); err != nil {
 			return index, fmt.Errorf("restore %s: %w", found.file.path, err)
 		}
 	}
 	return len(missing), nil
 }
 
-func (f *segmentFile) copyToPath(fileSystem vfs.FS) error {
-	target, err := fileSystem.Open(f.path)
+// moveToPath replaces the deleted file by a copy at its path.
+func (f *segmentFile) moveToPath(fileSystem vfs.FS) error {
+	target, err := openSegmentFile(fileSystem, f.path)
 	if err != nil {
 		return err
 	}
 	_, err = io.CopyBuffer(io.NewOffsetWriter(target, 0), io.NewSectionReader(f, 0, f.size), make([]byte, prewriteBytes))
-	return errors.Join(err, target.Sync(), target.Close())
+	if err = errors.Join(err, target.Sync()); err == nil {
+		f.File, f.id, target.File = target.File, target.id, f.File
+	}
+	return errors.Join(err, target.Close())
 }
 
 func (p *filePool) closeFile(file *segmentFile) error {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -18,15 +19,24 @@ type directoryContent struct {
 	segments []*segment
 	// unusedFiles have no valid header.
 	unusedFiles []*segmentFile
+	// inheritedFiles holds, by path, those that were already open. close leaves them to their owner.
+	inheritedFiles map[string]*segmentFile
 }
 
-func openDirectory(fs vfs.FS, directory string) (*directoryContent, error) {
+func openDirectory(fs vfs.FS, directory string, inherited ...*segmentFile) (*directoryContent, error) {
 	names, err := fs.List(directory)
 	if err != nil {
 		return nil, err
 	}
-	content := &directoryContent{}
-	for _, name := range names {
+	content := &directoryContent{inheritedFiles: map[string]*segmentFile{}}
+	for _, file := range inherited {
+		if err := file.checkPath(fs); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return nil, err
+		}
+		content.inheritedFiles[file.path], names = file, append(names, filepath.Base(file.path))
+	}
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
 		if !strings.HasPrefix(name, filePrefix) {
 			continue
 		}
@@ -42,10 +52,12 @@ func openDirectory(fs vfs.FS, directory string) (*directoryContent, error) {
 	return content, nil
 }
 
-func (c *directoryContent) addFile(fs vfs.FS, path string) error {
-	file, err := openSegmentFile(fs, path)
-	if err != nil {
-		return err
+func (c *directoryContent) addFile(fs vfs.FS, path string) (err error) {
+	file := c.inheritedFiles[path]
+	if file == nil {
+		if file, err = openSegmentFile(fs, path); err != nil {
+			return err
+		}
 	}
 	header, err := file.readHeader()
 	if err != nil {
@@ -90,13 +102,14 @@ func (c *directoryContent) checkSameDirectory() error {
 }
 
 func (c *directoryContent) close() (err error) {
+	files := slices.Clone(c.unusedFiles)
 	for _, open := range c.segments {
-		if open.file != nil {
-			err = errors.Join(err, open.file.Close())
-		}
+		files = append(files, open.file)
 	}
-	for _, file := range c.unusedFiles {
-		err = errors.Join(err, file.Close())
+	for _, file := range files {
+		if file != nil && c.inheritedFiles[file.path] == nil {
+			err = errors.Join(err, file.Close())
+		}
 	}
 	return err
 }

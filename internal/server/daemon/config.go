@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"furrow.example/furrow/internal/platform/vfs"
+	"furrow.example/furrow/internal/platform/wal"
 	"furrow.example/furrow/task"
 )
 
@@ -34,6 +35,8 @@ type Config struct {
 	isAdvertiseDerived, isAdvertiseAPIDerived bool
 	// previousAdvertise is the last address of the node before a restart within the process, or "".
 	previousAdvertise string
+	// lastStore holds the WAL files open between two incarnations, so that no deletion can free them.
+	lastStore *wal.Store
 	// Join lists the advertised addresses of any nodes of the cluster.
 	Join []string
 	// Zone names the nodes that tend to fail together.

@@ -55,7 +55,7 @@ type Daemon struct {
 // Run runs a node until its disk fails, or until ctx has ended and the node has handed over its tasks.
 // It restarts a node that has lost votes or fences, which then rejoins as a new member, one whose pending writes no longer
 // fit, and one whose WAL files it has restored.
-func Run(ctx context.Context, config Config) error {
+func Run(ctx context.Context, config Config) (err error) {
 	if err := config.applyDefaults(); err != nil {
 		return err
 	}
@@ -63,6 +63,11 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	defer func() {
+		if config.lastStore != nil {
+			err = errors.Join(err, ignoreClosed(config.lastStore.Close()))
+		}
+	}()
 	for {
 		err := wal.RunUntilDamaged(func() error { return runIncarnation(ctx, &config, credentials) })
 		if !errors.Is(err, wal.ErrStateDamaged) && !errors.Is(err, wal.ErrSpaceLost) && !errors.Is(err, errFilesRestored) || ctx.Err() != nil {
@@ -72,10 +77,11 @@ func Run(ctx context.Context, config Config) error {
 	}
 }
 
-// runIncarnation updates config.previousAdvertise.
+// runIncarnation updates config.previousAdvertise and config.lastStore.
 func runIncarnation(ctx context.Context, config *Config, credentials *pki.Credentials) (err error) {
 	d := &Daemon{config: *config, credentials: credentials}
-	defer func() { err = errors.Join(err, d.closeResources()) }()
+	d.Store, config.lastStore, d.config.lastStore = config.lastStore, nil, nil
+	defer func() { err, config.lastStore = errors.Join(err, d.closeResources()), d.Store }()
 	for _, start := range []func() error{d.openLoop, d.lockDataDirectory, d.openSockets, d.openStore, d.startNode, d.startAPI} {
 		if err := start(); err != nil {
 			return err
@@ -128,12 +134,14 @@ func (d *Daemon) openLoop() (err error) {
 	return err
 }
 
-func (d *Daemon) openStore() (err error) {
+// openStore replaces d.Store, which is nil or that of the previous incarnation.
+func (d *Daemon) openStore() error {
 	descriptorLimit, committer := readDescriptorLimit(), d.openCommitter()
 	if committer != nil {
-		defer func() { d.resources = append(d.resources, committer) }() // It is closed before the store.
+		d.resources = append(d.resources, committer)
 	}
-	d.Store, err = wal.Open(wal.Options{
+	store, err := wal.Open(wal.Options{
+		Predecessor:  d.Store,
 		Committer:    committer,
 		FS:           d.config.System.FS,
 		Directory:    filepath.Join(d.config.DataDirectory, WALDirectoryName),
@@ -151,7 +159,7 @@ func (d *Daemon) openStore() (err error) {
 	} else if err != nil {
 		return err
 	}
-	d.resources = append(d.resources, closeFunction(d.closeStore))
+	d.Store = store
 	d.Store.Sync(func() {}) // Makes a new disk id durable.
 	return nil
 }

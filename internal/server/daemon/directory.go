@@ -56,6 +56,7 @@ func (d *Daemon) lockDataDirectory() error {
 		}
 		d.resources = append(d.resources, lock)
 	}
+	d.resources = append(d.resources, closeFunction(d.restoreWALFiles))
 	return nil
 }
 
@@ -94,18 +95,13 @@ func (d *Daemon) openCommitter() vfs.Committer {
 	return committer
 }
 
-// closeStore first restores the WAL files that are missing, because their descriptors may hold the only copy.
-func (d *Daemon) closeStore() (err error) {
-	if d.Store.HasMissingFiles() {
-		time.Sleep(restorationDelay)
-		err = d.restoreWALFiles()
-	}
-	return errors.Join(err, d.Store.Close())
-}
-
-// restoreWALFiles returns errFilesRestored if it succeeds. It creates no data directory: the missing one may have been
-// moved or unmounted, and would then be an outdated copy.
+// restoreWALFiles writes the missing WAL files again, because their descriptors may hold the only copy, and then returns
+// errFilesRestored. It creates no data directory: the missing one may have been moved or unmounted, and would then be an outdated copy.
 func (d *Daemon) restoreWALFiles() error {
+	if d.Store == nil || !d.Store.HasMissingFiles() {
+		return nil
+	}
+	time.Sleep(restorationDelay)
 	locked, err := d.directoryLock.Stat()
 	if err != nil {
 		return err
@@ -116,7 +112,7 @@ func (d *Daemon) restoreWALFiles() error {
 	if err := d.createWALDirectory(); err != nil {
 		return err
 	}
-	if _, err := d.Store.RestoreMissingFiles(); err != nil {
+	if _, err := d.Store.RestoreMissingFiles(); err != nil && !errors.Is(err, fs.ErrNotExist) { // After another deletion, the next incarnation repeats it.
 		return err
 	}
 	return errFilesRestored

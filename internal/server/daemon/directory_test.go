@@ -33,6 +33,38 @@ func TestNodeRestoresItsDeletedFilesAndRestartsWithoutTheCredentialsFile(t *test
 	require.True(t, hasCommitted)
 }
 
+// deletingFS deletes the WAL directory, or only its files, before a number of calls of List.
+type deletingFS struct {
+	vfs.OS
+	remainingCount *atomic.Int32
+}
+
+func (f deletingFS) List(directory string) ([]string, error) {
+	if count := f.remainingCount.Add(-1); count >= 0 {
+		if err := os.RemoveAll(directory); err == nil && count%2 == 0 {
+			_ = os.Mkdir(directory, 0o700) // List reports a failure.
+		}
+	}
+	return f.OS.List(directory)
+}
+
+func TestDeletionBetweenARestorationAndTheNextOpenLosesNothing(t *testing.T) {
+	t.Parallel()
+	fileSystem := deletingFS{remainingCount: &atomic.Int32{}}
+	n := startRunningNode(t, Config{Listen: "127.0.0.1:0", System: System{FS: fileSystem}})
+	first := n.waitForStart()
+	commitMarker(first, 0)
+	fileSystem.remainingCount.Store(2)
+	require.NoError(t, os.Rename(filepath.Join(first.config.DataDirectory, WALDirectoryName), filepath.Join(t.TempDir(), "moved")))
+
+	require.Equal(t, first.Node.Env.Self.Disk, n.waitForStart().Node.Env.Self.Disk)
+	last := n.waitForStart() // The previous incarnation had only the descriptors.
+	var hasCommitted bool
+	require.NoError(t, last.Loop.Call(t.Context(), func() { _, hasCommitted = last.Store.Get(markerStream, 0) }))
+	require.True(t, hasCommitted)
+	require.False(t, last.Store.HasMissingFiles())
+}
+
 func TestNodeExitsWithoutAnAcknowledgementIfItsDataDirectoryMoves(t *testing.T) {
 	t.Parallel()
 	n, d := startNodeOnRealDisk(t)
