@@ -61,7 +61,7 @@
 
 - `TestRandomWorkloadsDrainFullDisks` fails on seed 36 of 60; CI runs six. Keyed state must grow there while other pipelines hold the headroom,
   which is documented to wait.
-- The tests of LOSS-32 need a kernel with `NETLINK_SOCK_DIAG`.
+- The tests of LOSS-32 need a kernel with `NETLINK_SOCK_DIAG`. Its [fix for macOS](bugs/loss-32-unread-socket.md#macos) was compiled, but has never run.
 - The simulator's restart check misses a restart after a ballot increase. A resumed `furrow dev` takes no port leases.
 - [Untraced reports](decisions/changed-tests.md): P1 in `quorum_loss` with seeds 311 to 314, `TestAllFaultsOnTwoWorkers`, and audit seeds 7 and 12.
 - `TestBatchesUnderRandomFaults` fails on 4 of 4,000 seeds, all with disks of 4 MiB; CI's seeds pass. Seed 131337 shows OTHER-22. On seeds 121113, 131139 and 131398,

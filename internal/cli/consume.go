@@ -37,6 +37,8 @@ type pipeState struct {
 	isClosed    bool
 	// hasHungUp means that the peer of a socket has closed it, with or without unread bytes.
 	hasHungUp bool
+	// err means that unreadBytes is unknown.
+	err error
 }
 
 // printedResult is a result whose line ends at endOffset of the output. That excludes the line feed of a line with
@@ -295,6 +297,9 @@ func (p *resultPrinter) acknowledgeReadResults() error {
 		return err
 	}
 	pipe := p.inspectPipe()
+	if pipe.err != nil {
+		return pipe.err
+	}
 	if pipe.hasHungUp && p.hasUnfinishedWrite { // The write may have cleared the error that reports unread bytes.
 		return p.newUnreadError()
 	}

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"math"
 	"os"
 
@@ -18,7 +17,7 @@ func (p *resultPrinter) inspectPipe() (state pipeState) {
 	case err != nil:
 	case info.Mode()&os.ModeNamedPipe != 0:
 		// In this order, unreadBytes is final whenever isClosed is true.
-		state.isPipe, state.isClosed = true, pollEvents(file)&unix.POLLERR != 0
+		state.isPipe, state.isClosed = true, pollEvents(file, 0)&unix.POLLERR != 0
 		unreadBytes, _ := unix.IoctlGetUint32(int(file.Fd()), unix.TIOCINQ)
 		state.unreadBytes = int64(unreadBytes)
 	case info.Mode()&os.ModeSocket != 0:
@@ -30,7 +29,7 @@ func (p *resultPrinter) inspectPipe() (state pipeState) {
 		if isPeerFound {
 			p.hasLocalPeer.Store(true)
 		}
-		events := pollEvents(file)
+		events := pollEvents(file, 0)
 		state.hasHungUp = events&unix.POLLHUP != 0
 		state.isClosed = events&unix.POLLERR != 0 || !isPeerFound && p.hasLocalPeer.Load()
 		if state.unreadBytes = int64(unreadBytes) + int64(receivedBytes); state.isClosed {
@@ -38,14 +37,4 @@ func (p *resultPrinter) inspectPipe() (state pipeState) {
 		}
 	}
 	return state
-}
-
-func pollEvents(file *os.File) int16 {
-	events := []unix.PollFd{{Fd: int32(file.Fd())}}
-	for {
-		if _, err := unix.Poll(events, 0); !errors.Is(err, unix.EINTR) {
-			break
-		}
-	}
-	return events[0].Revents
 }

@@ -29,7 +29,7 @@ and would then be retried without end.
 
 ## A second deletion
 
-**Found by** a model, by reading. `TestDeletionBetweenARestorationAndTheNextOpenLosesNothing` reproduced it: the node came back with an empty disk.
+**Found by** a model, by reading. `TestDeletionBetweenARestorationAndTheNextOpenLosesNothing` reproduced it: the node exited, and no copy of its files remained.
 
 **Cause.** The restoration closed each copy, and the restart opened it again by its path. So did the restarts after damage and after a lack of space.
 

@@ -36,6 +36,15 @@ reader has read, until that closes. Waiting for the close would acknowledge noth
 An independent model reviewer agreed that the remote peer is [inherent](../../docs/guarantees.md#inherent-limits). The command could refuse such a socket, but a pipe
 into a program that forwards the bytes loses the same results.
 
-The row remains for macOS, where `inspectPipe` reports nothing, although the kernel knows the unread bytes. Sketch: implement it in `pipe_darwin.go` with the size that
-`fstat` gives for the write end, or the free space of `EVFILT_WRITE`, and `SO_NWRITE` for a socket. None of this was run, for lack of a Mac; the expected failure
-`TestUnreadBytesOfAPipeAreCountedWithoutLinux` was only compiled.
+## macOS
+
+There `inspectPipe` reported nothing. The fix follows the sources of XNU 12377.1.9, and **has only been compiled**, for lack of a Mac. `TestUnreadBytesOfAPipeAreCounted` is the same on both systems, and has run on Linux.
+
+| Output | Unread bytes | Closed reader |
+| --- | --- | --- |
+| Pipe | `st_size` of the write end (`pipe_stat`). It is 0 once the reader has closed. | `POLLHUP`, checked afterwards. Nothing further is then acknowledged. |
+| Unix socket | `st_blksize` minus `SO_SNDBUF` (`uipc_sense`, `uipc_send`). `SO_NWRITE` is always 0, because a send appends to the peer's buffer. | The same. |
+| Named pipe | `EVFILT_READ` on the write end (`fifo_charcount`). Its `st_size` is that of the file system's node. | `EPIPE` from an empty write. |
+| TCP | Refused. The peer's queue is only in an undocumented table of `sysctl`. | |
+
+**Cost.** A reader that closes, as `head` does, gets the results again that it has read since the last inspection, up to 100 ms earlier.
