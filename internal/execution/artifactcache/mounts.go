@@ -12,25 +12,27 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"furrow.example/furrow/internal/execution/sandbox"
 	"furrow.example/furrow/internal/model/spec"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
 // PrepareWorkingDirectory is PrepareDirectory for the artifacts of a stage, each at its mount. The files are hard links to
 // those of the single artifacts, so that an update unpacks only the artifacts that it changes. They are read-only, because other
-// stages may have the same files.
-func (c *Cache) PrepareWorkingDirectory(ctx context.Context, artifacts []*furrowv1.ArtifactSpec) (string, error) {
+// revisions may have the same files. A task can override that, so no file is linked for two values of stage.
+func (c *Cache) PrepareWorkingDirectory(ctx context.Context, stage string, artifacts []*furrowv1.ArtifactSpec) (string, error) {
 	if len(artifacts) == 1 && artifacts[0].GetMount() == spec.TopMount {
 		return c.PrepareDirectory(ctx, artifacts[0].GetHash())
 	}
 	var key strings.Builder
+	fmt.Fprintf(&key, "%q", stage)
 	for _, artifact := range artifacts {
 		fmt.Fprintf(&key, "%q%q", artifact.GetHash(), artifact.GetMount())
 	}
-	return c.useEntry(ctx, key.String(), func(target *entry) error { return c.combineArtifacts(ctx, artifacts, target) })
+	return c.useEntry(ctx, key.String(), func(target *entry) error { return c.combineArtifacts(ctx, stage, artifacts, target) })
 }
 
-func (c *Cache) combineArtifacts(ctx context.Context, artifacts []*furrowv1.ArtifactSpec, target *entry) error {
+func (c *Cache) combineArtifacts(ctx context.Context, stage string, artifacts []*furrowv1.ArtifactSpec, target *entry) error {
 	parts := make([]*entry, len(artifacts))
 	target.release = func() {
 		for _, part := range parts {
@@ -41,7 +43,7 @@ func (c *Cache) combineArtifacts(ctx context.Context, artifacts []*furrowv1.Arti
 	for index, artifact := range artifacts {
 		group.Go(func() (err error) {
 			hash := artifact.GetHash() // That alone is the key of PrepareDirectory, whose files are writable.
-			parts[index], _, err = c.acquirePreparedEntry("linked "+hash, func(part *entry) error { return c.unpackEntry(ctx, hash, part) })
+			parts[index], _, err = c.acquirePreparedEntry("linked "+hash+stage, func(part *entry) error { return c.unpackEntry(ctx, hash, part) })
 			return err
 		})
 	}
@@ -89,7 +91,7 @@ func linkFile(source, destination string) error {
 	case info.IsDir():
 		err = ensureDirectory(destination)
 	case info.Mode().IsRegular():
-		if err = os.Chmod(source, info.Mode()&^0o222); err == nil {
+		if err = protectFile(source, info.Mode()); err == nil {
 			err = os.Link(source, destination)
 		}
 	default:
@@ -100,6 +102,24 @@ func linkFile(source, destination string) error {
 	}
 	if errors.Is(err, fs.ErrExist) {
 		return newCollisionError(destination)
+	}
+	return err
+}
+
+// protectFile makes a file read-only, and readable by any user that can reach it. The modes do not bind a task of root, unless the file's
+// owner has no id in the task's user namespace.
+func protectFile(path string, mode fs.FileMode) error {
+	const readBits, executeBits = 0o444, 0o111
+	protected := fs.FileMode(readBits)
+	if mode&executeBits != 0 {
+		protected |= executeBits
+	}
+	if mode == protected {
+		return nil
+	}
+	err := os.Chmod(path, protected)
+	if os.Geteuid() == 0 {
+		_ = os.Lchown(path, sandbox.UnmappedID, -1) // A container or a file system may lack that id.
 	}
 	return err
 }

@@ -15,7 +15,6 @@ import (
 
 	"furrow.example/furrow/internal/model/archive"
 	"furrow.example/furrow/internal/model/chunktree"
-	"furrow.example/furrow/internal/testing/knownbug"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
@@ -78,14 +77,14 @@ func TestUpdateSharesOnlyTheUnmodifiedFilesOfUnchangedArtifacts(t *testing.T) {
 		c.addArtifact("lib/main.py", "first", ".", "."), c.addArtifact("plants.onnx", "weights", "plants.onnx", "lib/models/model.onnx"),
 		c.addArtifact("labels", "names", "labels", "lib/"), c.addArtifact("bin/tool", "program", ".", "env"),
 	}
-	first, err := c.PrepareWorkingDirectory(t.Context(), artifacts)
+	first, err := c.PrepareWorkingDirectory(t.Context(), "stage", artifacts)
 	require.NoError(t, err)
 	requireContent(t, "program", first+"/env/bin/tool")
 	require.NoError(t, os.Chmod(first+"/lib/labels", 0o600))
 	require.NoError(t, os.WriteFile(first+"/lib/labels", []byte("changed"), 0o600))
 
 	artifacts[0] = c.addArtifact("lib/main.py", "second", ".", ".")
-	second, err := c.PrepareWorkingDirectory(t.Context(), artifacts)
+	second, err := c.PrepareWorkingDirectory(t.Context(), "stage", artifacts)
 	require.NoError(t, err)
 	requireContent(t, "first", first+"/lib/main.py")
 	requireContent(t, "second", second+"/lib/main.py")
@@ -93,7 +92,7 @@ func TestUpdateSharesOnlyTheUnmodifiedFilesOfUnchangedArtifacts(t *testing.T) {
 	require.True(t, os.SameFile(requireContent(t, "weights", first+"/lib/models/model.onnx"), requireContent(t, "weights", second+"/lib/models/model.onnx")))
 
 	require.NoError(t, os.Remove(second+"/env/bin/tool"))
-	third, err := c.PrepareWorkingDirectory(t.Context(), artifacts)
+	third, err := c.PrepareWorkingDirectory(t.Context(), "stage", artifacts)
 	require.NoError(t, err)
 	requireContent(t, "program", third+"/env/bin/tool")
 }
@@ -109,11 +108,11 @@ func TestCollidingMountsFailAndLeaveNothing(t *testing.T) {
 			{c.addArtifact("a/file", "1", ".", "."), c.addArtifact("file", "2", "file", "a")},
 			{c.addPath(linked, "."), c.addArtifact("file", "2", "file", "link/")},
 		} {
-			_, err := c.PrepareWorkingDirectory(ctx, artifacts)
+			_, err := c.PrepareWorkingDirectory(ctx, "stage", artifacts)
 			require.ErrorContains(t, err, "collides with a file of an earlier artifact")
 			require.Zero(t, c.reservationCount.Load())
 		}
-		_, err := c.PrepareWorkingDirectory(ctx, []*furrowv1.ArtifactSpec{c.addPath(linked, "code")})
+		_, err := c.PrepareWorkingDirectory(ctx, "stage", []*furrowv1.ArtifactSpec{c.addPath(linked, "code")})
 		require.NoError(t, err)
 		cancel()
 		time.Sleep(2 * removalDelay)
@@ -137,16 +136,16 @@ func TestChangedFileIsUnpackedAgainAtTheNextStart(t *testing.T) {
 			func(path string) error { return errors.Join(os.Remove(path), os.Mkdir(path, 0o700)) },
 			func(string) error { return nil },
 		} {
-			directory, err := c.PrepareWorkingDirectory(t.Context(), artifacts)
+			directory, err := c.PrepareWorkingDirectory(t.Context(), "stage", artifacts)
 			require.NoError(t, err)
 			requireContent(t, "values", filepath.Join(directory, name))
 			require.NoError(t, os.Chmod(filepath.Join(directory, name), 0o600))
 			require.NoError(t, change(filepath.Join(directory, name)))
 		}
-		directory, err := c.PrepareWorkingDirectory(t.Context(), artifacts)
+		directory, err := c.PrepareWorkingDirectory(t.Context(), "stage", artifacts)
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(filepath.Join(directory, "scratch"), nil, 0o600))
-		shared, err := c.PrepareWorkingDirectory(t.Context(), artifacts)
+		shared, err := c.PrepareWorkingDirectory(t.Context(), "stage", artifacts)
 		require.NoError(t, err)
 		require.Equal(t, directory, shared, "a task may add files")
 	}
@@ -157,13 +156,11 @@ func TestWriteOfOneStageDoesNotReachAStageWithOtherArtifacts(t *testing.T) {
 	c := newTreeCache(t)
 	table, directories := c.addArtifact("table", "values", "table", "."), map[string]string{}
 	for _, program := range []string{"reader", "writer"} {
-		directory, err := c.PrepareWorkingDirectory(t.Context(), []*furrowv1.ArtifactSpec{c.addArtifact(program, program, ".", "."), table})
+		directory, err := c.PrepareWorkingDirectory(t.Context(), program, []*furrowv1.ArtifactSpec{c.addArtifact(program, program, ".", "."), table})
 		require.NoError(t, err)
 		directories[program] = directory
 	}
 	require.NoError(t, os.Chmod(directories["writer"]+"/table", 0o600)) // Root does not need this.
 	require.NoError(t, os.WriteFile(directories["writer"]+"/table", []byte("changed"), 0o600))
-	content, err := os.ReadFile(directories["reader"] + "/table")
-	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "WRONG-44", string(content) == "values")
+	requireContent(t, "values", directories["reader"]+"/table")
 }

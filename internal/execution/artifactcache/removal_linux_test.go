@@ -42,9 +42,9 @@ func TestOnlyFilesThatOtherStagesMayShareAreReadOnly(t *testing.T) {
 	dropCapabilities(t)
 	c := newTreeCache(t)
 	table := c.addArtifact("table", "values", "table", ".")
-	single, err := c.PrepareWorkingDirectory(t.Context(), []*furrowv1.ArtifactSpec{table})
+	single, err := c.PrepareWorkingDirectory(t.Context(), "stage", []*furrowv1.ArtifactSpec{table})
 	require.NoError(t, err)
-	combined, err := c.PrepareWorkingDirectory(t.Context(), []*furrowv1.ArtifactSpec{c.addArtifact("main.py", "code", ".", "."), table})
+	combined, err := c.PrepareWorkingDirectory(t.Context(), "stage", []*furrowv1.ArtifactSpec{c.addArtifact("main.py", "code", ".", "."), table})
 	require.NoError(t, err)
 
 	require.ErrorIs(t, os.WriteFile(combined+"/table", []byte("changed"), 0o600), os.ErrPermission)

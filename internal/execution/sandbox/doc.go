@@ -4,6 +4,11 @@
 // everything else instead, which also restricts the directories above them. See journal/decisions/access-defaults.md.
 package sandbox
 
+import "math"
+
+// UnmappedID is the first user id that no namespace of this package has. No capability in one applies to the files of that user.
+const UnmappedID = math.MaxInt32
+
 // Mechanism is the kernel feature that hides files from a process.
 type Mechanism string
 

@@ -3,7 +3,6 @@ package sandbox
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -57,10 +56,10 @@ func startInNamespace(command *exec.Cmd, hiddenPaths []string, readOnlyPaths ...
 	return command.Start()
 }
 
-// buildIdentityMapping maps ownID to itself. Root maps all ids, which keeps its access to the files of other users.
+// buildIdentityMapping maps ownID to itself. Root maps all usual ids, which keeps its access to the files of other users.
 func buildIdentityMapping(ownID int) []syscall.SysProcIDMap {
 	if os.Geteuid() == 0 {
-		return []syscall.SysProcIDMap{{Size: math.MaxInt32}}
+		return []syscall.SysProcIDMap{{Size: UnmappedID}}
 	}
 	return []syscall.SysProcIDMap{{ContainerID: ownID, HostID: ownID, Size: 1}}
 }

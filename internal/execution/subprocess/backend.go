@@ -29,7 +29,8 @@ type Config struct {
 	// Directory receives the Python package, and the working directory of stages without an artifact.
 	Directory string
 	// PrepareArtifacts returns the directory that holds the unpacked artifacts. ctx ends when the instance ends.
-	PrepareArtifacts func(ctx context.Context, artifacts []*furrowv1.ArtifactSpec) (directory string, err error)
+	// stage is the same in all revisions of a stage, and differs between stages and pipelines.
+	PrepareArtifacts func(ctx context.Context, stage string, artifacts []*furrowv1.ArtifactSpec) (directory string, err error)
 	// OpenOutput, if not nil, returns the destination of a stream of one process: "stdout" or "stderr".
 	OpenOutput func(id ident.TaskID, stream string) io.WriteCloser
 	// StartCommand, if not nil, replaces exec.Cmd.Start for task processes.
@@ -143,7 +144,7 @@ func (b *backend) prepareDirectory() (string, error) {
 	case b.config.PrepareArtifacts == nil:
 		return "", fmt.Errorf("this node cannot fetch artifact %s", artifacts[0].GetHash())
 	}
-	return b.config.PrepareArtifacts(b.ctx, artifacts)
+	return b.config.PrepareArtifacts(b.ctx, b.taskConfig.Pipeline+"/"+b.taskConfig.Stage, artifacts)
 }
 
 // ComputeChecksum asks only a task that has named its runtime. The caller is Process, which samples the memory.

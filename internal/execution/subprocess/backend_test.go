@@ -82,7 +82,7 @@ func newBackend(config Config, stage *furrowv1.StageSpec) *backend {
 }
 
 func createBackend(t testing.TB, command ...string) *backend {
-	config := Config{Directory: t.TempDir(), PrepareArtifacts: func(_ context.Context, artifacts []*furrowv1.ArtifactSpec) (string, error) {
+	config := Config{Directory: t.TempDir(), PrepareArtifacts: func(_ context.Context, _ string, artifacts []*furrowv1.ArtifactSpec) (string, error) {
 		return artifacts[0].GetHash(), nil
 	}}
 	b := newBackend(config, &furrowv1.StageSpec{
