@@ -110,4 +110,4 @@ The pipelines that waited for a whole fault are not traced; with the random kill
 - Without a quorum, `furrow cluster status` gave no answer in 20 s, because the client kept changing nodes.
 - One voter on a busy machine lagged by about 50 s after that restart, and was not replaced.
 
-The brief's test, with one node on each of 1,000 machines, has not run.
+The brief's test, with one node on each of 1,000 machines, has not run. The next attempt also asks whether the fixes of the first two limits hold at that size; 40 machines rehearse its scripts.
