@@ -132,6 +132,7 @@ bug, named by its id where it has one. [Open leads](open-leads.md) are suspicion
 - [Load experiments in the simulator](decisions/load-experiments.md)
 - [The node's own transport in the simulator](decisions/simulated-transport.md)
 - [Why the 600-node runs use several machines](decisions/many-machines.md)
+- [Where the time goes at full size](decisions/full-size.md)
 - [Comparing with Flink, JetStream and Restate](decisions/peer-comparison.md)
 - [Emulating the radio inside each process](decisions/radio-emulator.md)
 - [When a link of a mesh fails](decisions/route-failures.md)

@@ -110,4 +110,9 @@ The pipelines that waited for a whole fault are not traced; with the random kill
 - Without a quorum, `furrow cluster status` gave no answer in 20 s, because the client kept changing nodes.
 - One voter on a busy machine lagged by about 50 s after that restart, and was not replaced.
 
-The brief's test, with one node on each of 1,000 machines, has not run. The next attempt also asks whether the fixes of the first two limits hold at that size; 40 machines rehearse its scripts.
+| Attempt | Commit | Faults | Outcome |
+| --- | --- | --- | --- |
+| 40 machines, 18 pipelines, 2 minutes, to rehearse new scripts | `13f28801` | A zone that loses its disks; a power cut of all | All 10,543 messages arrived once and in order. `cluster status` took at most 8.6 s. |
+| 1,000 machines | `13f28801` | | Not started: at most 500 machines were available. |
+
+The brief's test, with one node on each of 1,000 machines, has not run. It would also show whether the fixes of the first two limits hold at that size.
