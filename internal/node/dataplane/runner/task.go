@@ -65,6 +65,7 @@ func startTask(node *dependencies, record *controlstate.Task, pipeline *controls
 	config := supervisor.Config{Env: t.Env, Inbox: t.inbox, Launcher: node.launcher, OnLaunchFailure: node.onLaunchFailure}
 	t.supervisor = supervisor.New(config, record, prepared.Instance, prepared.Replayer)
 	t.announceDownstream()
+	t.announceToGateways(record)
 	if !record.IsLogOnly {
 		recovering.loadLocalHistory(prepared.WasStandby)
 	}
@@ -105,6 +106,19 @@ func (t *ownedTask) announceDownstream() {
 	for _, node := range slices.Compact(nodes) {
 		if node != "" {
 			t.node.proxy.Announce(t.ID, node, platform.ServiceDelivery)
+		}
+	}
+}
+
+// announceToGateways tells the standbys of a last stage to subscribe here. On a mesh, its consumers use the nearer one, which
+// would otherwise wait for the assignment to commit and to reach it.
+func (t *ownedTask) announceToGateways(record *controlstate.Task) {
+	if state := t.Control.State(); !state.HasGeography() || len(state.DownstreamTasks(t.ID)) > 0 {
+		return
+	}
+	for _, node := range [...]string{record.Standby, record.SecondStandby} {
+		if node != "" {
+			t.node.proxy.Announce(t.ID, node, platform.ServiceGateway)
 		}
 	}
 }
