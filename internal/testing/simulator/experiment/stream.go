@@ -239,8 +239,9 @@ func (s *stream) connect(name string) *connection {
 			return
 		}
 		target.Env.Clock.AfterFunc(routePollInterval, pollRoute)
-		current := route{isDetached: target.IsDetached(), hasCells: target.Control.State().HasGeography(), timeScale: target.Env.Network.TimeScale()}
+		current := route{isDetached: target.IsDetached(), hasCells: target.Control.State().HasGeography(), timeScale: sent.timeScale}
 		if current.preferred, current.fallback = s.selectNodes(target.Gateway, s.task); current != sent || target.Env.Clock.Now() >= keepaliveTime {
+			current.timeScale = target.Env.Network.TimeScale() // Its change alone waits for the next keepalive.
 			sent, keepaliveTime = current, target.Env.Clock.Now()+current.timeScale.KeepaliveInterval()
 			s.experiment.calls.sendCall(target.Env, s.env, s.flow, 0, func() { s.handleRoute(opened, current) })
 		}
