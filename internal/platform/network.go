@@ -120,6 +120,11 @@ type Network interface {
 	TimeScale() timescale.Scale
 	// SetTimeScale replaces that scale. Only the detector calls it.
 	SetTimeScale(scale timescale.Scale)
+	// SetSharedChannel states whether this node shares the airtime of a cell with others. Only package locality calls it.
+	SetSharedChannel(isShared bool)
+	// MeasureChannelDelay returns what the queues of shared cells now add to this node's round trips. It is 0 while they have
+	// spare airtime, and on a flat network.
+	MeasureChannelDelay() time.Duration
 	// RoundTripTime returns the smoothed round-trip time to the named node. For "" or an unmeasured node it returns
 	// the typical value over all peers.
 	RoundTripTime(name string) time.Duration

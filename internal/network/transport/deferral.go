@@ -3,7 +3,6 @@ package transport
 import (
 	"time"
 
-	"furrow.example/furrow/internal/network/congestion"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -43,7 +42,7 @@ func (p *peer) hasOnlyReplies() bool {
 			return false
 		}
 		// An express message may need its second copy.
-		if l.class == platform.ClassData || l.id == laneExpress && !congestion.IsCopyUseful(&p.path, p.transport.TimeScale()) {
+		if l.class == platform.ClassData || l.id == laneExpress && !p.isCopyUseful() {
 			unsentBytes += l.countUnsentBytes()
 		}
 	}

@@ -3,7 +3,6 @@ package transport
 import (
 	"time"
 
-	"furrow.example/furrow/internal/network/congestion"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -31,12 +30,16 @@ type stall struct {
 
 // computeAckTimeout returns the time in which a probe is answered.
 func (p *peer) computeAckTimeout() time.Duration {
-	return p.estimateRTT() + max(3*p.rttVariation, minAckTimeoutMargin)
+	timeout := p.estimateRTT() + max(3*p.rttVariation, minAckTimeoutMargin)
+	if delay := p.transport.MeasureChannelDelay(); delay > 0 {
+		return max(timeout, p.path.GetMinRTT()+channelTimeoutFactor*delay)
+	}
+	return timeout
 }
 
 // computeAckDelay returns how much longer the ack of any other packet may take.
 func (p *peer) computeAckDelay() time.Duration {
-	return selectAckDelay(p.transport.TimeScale()).computeDuration(p.estimateRTT())
+	return p.transport.selectAckDelay().computeDuration(p.estimateRTT())
 }
 
 func (p *peer) isSilent(now time.Time) bool {
@@ -104,7 +107,7 @@ func (p *peer) sendProbeIfDue(now time.Time) {
 		p.path.RecordFade()
 	}
 	delay := t.budget.ComputeProbeDelay(now, t.TimeScale(), p.estimateRTT(), p.measureSilence(now))
-	if !p.path.IsStalled() && !congestion.IsCopyUseful(&p.path, t.TimeScale()) { // Most first probes are answered.
+	if !p.path.IsStalled() && !p.isCopyUseful() || t.isChannelFull() { // Most first probes are answered.
 		delay = max(delay, p.computeAckTimeout())
 	}
 	p.startStall(now)
@@ -121,7 +124,7 @@ func (p *peer) selectProbeSpans(now time.Time) (copies []span, copiedBytes int) 
 	case isFirstProbe: // A small copy costs less than the retransmission and the second ack that it saves.
 		isAllowed = p.path.BytesInFlight() <= onePacketBytes || p.hasSpareCapacity(now)
 	case mayBeFade:
-		isAllowed = p.stall.hasFadeEnded || p.hasSpareCapacity(now) && congestion.IsCopyUseful(&p.path, t.TimeScale())
+		isAllowed = p.stall.hasFadeEnded || p.hasSpareCapacity(now) && p.isCopyUseful()
 	}
 	if !isAllowed || p.path.ComputeRateDelay(now, true) > 0 {
 		return nil, 0
@@ -182,7 +185,7 @@ func (t *Transport) recordHeard(now time.Time) {
 }
 
 func (p *peer) hasSpareCapacity(now time.Time) bool {
-	return p.transport.budget.HasSpare(now, p.transport.TimeScale()) && !p.path.IsBusy(now)
+	return p.transport.budget.HasSpare(now, p.transport.TimeScale()) && !p.path.IsBusy(now) && !p.transport.isChannelFull()
 }
 
 func (t *Transport) chargeBudget(now time.Time, payloadBytes int) {

@@ -195,6 +195,19 @@ func (n *network) Revoke(name string) {
 
 func (n *network) TimeScale() timescale.Scale { return n.timeScale }
 
+func (n *network) SetSharedChannel(isShared bool) {
+	if n.transport != nil {
+		n.transport.SetSharedChannel(isShared)
+	}
+}
+
+func (n *network) MeasureChannelDelay() time.Duration {
+	if n.transport == nil {
+		return 0
+	}
+	return n.transport.MeasureChannelDelay()
+}
+
 func (n *network) SetTimeScale(scale timescale.Scale) {
 	if n.timeScale = scale; n.transport != nil {
 		n.transport.SetTimeScale(scale)

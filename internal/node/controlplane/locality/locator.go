@@ -43,6 +43,7 @@ func newLocator(shared context) *locator {
 
 func (l *locator) runCheck() {
 	l.alarm.Reset(l.scaleInterval(checkInterval))
+	l.env.Network.SetSharedChannel(l.state.HasGeography())
 	own, found := l.findOwnRecord()
 	if !found || l.scan != nil {
 		return
