@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/platform/sim"
 	"furrow.example/furrow/internal/testing/simulator/experiment"
 	"furrow.example/furrow/internal/testing/testbed/scenario"
 )
@@ -103,4 +105,22 @@ func TestTaskStaysWhereAnOperatorHasMovedIt(t *testing.T) {
 	require.NoError(t, e.Await(func(done func(error)) { gateway.Scheduler.Move(id, target.Member.Name, time.Minute, done) }))
 	e.World.RunFor(30 * time.Second)
 	require.Equal(t, 15, e.MeasureLocality().HomeOwnerCount)
+}
+
+func TestConsumerAtHomeFollowsATakeoverBeforeItsAssignmentArrives(t *testing.T) {
+	t.Parallel()
+	definition := loadScenario(t, smallMeshPath)
+	definition.Duration = 3 * time.Second
+	result := runExperiment(t, definition, func(e *experiment.Experiment) {
+		sink := getBusiestSink(e)
+		record, gateway := e.GetTask(e.GetTaskID(sink)), e.GetConsumerGateway(sink)
+		require.Equal(t, record.SecondStandby, gateway)
+		e.InjectFault(scenario.Fault{Action: scenario.PowerLoss}, record.Owner.Name)
+		resumeTime := e.World.Now() + 2*time.Second
+		e.World.Intercept = func(packet sim.Packet) bool {
+			return packet.Service != platform.ServiceConsensus || e.World.Now() >= resumeTime
+		}
+	})
+	require.Positive(t, result.Failover.Count)
+	require.Less(t, result.Failover.Max, 700.0)
 }
