@@ -69,7 +69,7 @@ func (p *Planner) ChooseCheaperOwner(task *controlstate.Task, isAllowed func(nam
 	}
 	tasks := p.state.TasksOfPipeline(task.ID.Pipeline())
 	for _, other := range tasks {
-		if target, found := p.state.Node(other.Standby); found && other.MoveID != 0 {
+		if target, found := p.state.Node(other.Standby); found && other.MoveID != 0 && other != task {
 			p.SetOwner(other.ID, target.Member)
 		}
 	}

@@ -52,6 +52,8 @@ type residence struct {
 	standbyTime time.Duration
 	retryDelay  time.Duration
 	isChanging  bool
+	// moveID is that of all moves that the homer starts for the task, or 0 before the first. An abandoned move leaves it in the record.
+	moveID uint32
 }
 
 func newHomer(shared *view, mover *mover) *homer {
@@ -107,7 +109,8 @@ func (h *homer) startNextChange() {
 	}
 	tasks := slices.DeleteFunc(sortBusiestFirst(h.state.TasksOwnedBy(h.env.Self.Name)), func(task *controlstate.Task) bool {
 		stay := h.residences[task.ID]
-		return stay == nil || stay.isChanging || task.IsLogOnly || task.Witnesses.Generation == 0 || h.moves.mayBeMoving(task.ID)
+		return stay == nil || stay.isChanging || task.IsLogOnly || task.Witnesses.Generation == 0 ||
+			h.moves.mayBeMoving(task.ID) && task.MoveID != stay.moveID
 	})
 	for _, review := range [...]func(*placement.Planner, *controlstate.Task) bool{h.reviewOwner, h.reviewStandbys} {
 		for _, task := range tasks {
@@ -129,7 +132,11 @@ func (h *homer) reviewOwner(planner *placement.Planner, task *controlstate.Task)
 		return false
 	}
 	if h.admitChange(task, target.Member.Name) {
-		h.mover.startMove(move{task: task.ID, target: target.Member.Name, deadline: now + maxReadinessTimeout, isOptional: true}, h.startChange(stay))
+		if stay.moveID == 0 {
+			stay.moveID = drawMoveID(h.env, false)
+		}
+		planned := move{task: task.ID, target: target.Member.Name, deadline: now + maxReadinessTimeout, isOptional: true, id: stay.moveID}
+		h.mover.startMove(planned, h.startChange(stay))
 	}
 	return true
 }

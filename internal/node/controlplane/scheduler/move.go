@@ -42,6 +42,8 @@ type move struct {
 	isOptional bool
 	// isRequested means that an operator has asked for the move.
 	isRequested bool
+	// id, if not 0, is the Task.MoveID to use instead of a random one.
+	id uint32
 	// messageDeadline ends the wait for a large message. A requested move then proceeds, and any other ends.
 	messageDeadline time.Duration
 }
@@ -72,7 +74,9 @@ func (m *mover) startMove(planned move, done func(error)) {
 		}
 		standbys.First = planned.target
 		change := newSetStandby(task, standbys)
-		change.MoveID = drawMoveID(m.env, planned.isRequested)
+		if change.MoveID = planned.id; planned.id == 0 {
+			change.MoveID = drawMoveID(m.env, planned.isRequested)
+		}
 		m.submitOperation(change, func(err error) {
 			if err != nil {
 				done(err)
