@@ -1,6 +1,7 @@
 package experiment_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -60,20 +61,36 @@ func TestNodeWithAFullLinkKeepsFewerRoles(t *testing.T) {
 	require.Positive(t, sumRoles())
 }
 
+// listFullHops returns the reported cells and backhaul links, by the names of measureHops.
+func listFullHops(radio *furrowv1.RadioStatus) []string {
+	names := slices.Clone(radio.GetFullCells())
+	for _, link := range radio.GetFullBackhaulLinks() {
+		names = append(names, link.GetFirstCell()+"-"+link.GetSecondCell())
+	}
+	return names
+}
+
+// measureHops runs the world for duration. It returns the utilization of each cell, and of the busier direction of each link.
+func measureHops(world *sim.World, duration time.Duration) map[string]float64 {
+	initial := world.Mesh.ReadUsage()
+	world.RunFor(duration)
+	usage, utilizations := world.Mesh.ReadUsage().Subtract(initial), map[string]float64{}
+	linkUsage := usage[world.Mesh.CellCount:]
+	for cell := range world.Mesh.CellCount {
+		utilizations[fmt.Sprint("z", cell)] = float64(usage[cell].Airtime) / float64(duration)
+		for _, other := range world.Mesh.ListAdjacentCells(cell) {
+			name := fmt.Sprintf("z%d-z%d", min(cell, other), max(cell, other))
+			utilizations[name], linkUsage = max(utilizations[name], float64(linkUsage[0].Airtime)/float64(duration)), linkUsage[1:]
+		}
+	}
+	return utilizations
+}
+
 func TestFullHopsOfAMeshAreReportedAndDegradeNoNode(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct {
-		limitMesh func(*scenario.Mesh)
-		countFull func(*furrowv1.RadioStatus) int
-	}{
-		"cell": {
-			func(mesh *scenario.Mesh) { mesh.Cell.Bandwidth = 5_000_000 },
-			func(radio *furrowv1.RadioStatus) int { return len(radio.GetFullCells()) },
-		},
-		"backhaul": {
-			func(mesh *scenario.Mesh) { mesh.Backhaul.Bandwidth = 3_000_000 },
-			func(radio *furrowv1.RadioStatus) int { return len(radio.GetFullBackhaulLinks()) },
-		},
+	for name, limitMesh := range map[string]func(*scenario.Mesh){
+		"cell":     func(mesh *scenario.Mesh) { mesh.Cell.Bandwidth = 5_000_000 },
+		"backhaul": func(mesh *scenario.Mesh) { mesh.Backhaul.Bandwidth = 3_000_000 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -81,17 +98,24 @@ func TestFullHopsOfAMeshAreReportedAndDegradeNoNode(t *testing.T) {
 			definition.Duration = 12 * time.Second
 			definition.Seed += *seedOffset
 			definition.Pipelines[0].Count, definition.Pipelines[0].InputRate = 1, 2
-			test.limitMesh(definition.Network.Mesh)
+			limitMesh(definition.Network.Mesh)
 			e, err := experiment.Start(definition)
 			require.NoError(t, err)
-			require.Zero(t, test.countFull(describeRadio(e)))
+			require.Empty(t, listFullHops(describeRadio(e)))
 			e.SetLoadFactor(40)
-			e.World.RunFor(10 * time.Second)
-			require.Contains(t, []int{1, 2}, test.countFull(describeRadio(e)))
+			e.World.RunFor(5 * time.Second)
+			utilizations := measureHops(e.World, 5*time.Second)
+			reported := listFullHops(describeRadio(e))
+			require.NotEmpty(t, reported)
+			for hop, utilization := range utilizations {
+				if utilization < 0.5 || utilization > 0.9 { // Bursts may or may not keep a queue on the others.
+					require.Equal(t, utilization > 0.9, slices.Contains(reported, hop), "%s is %.0f%% busy", hop, 100*utilization)
+				}
+			}
 			require.Empty(t, describeRadio(e).GetFullNodeLinks())
 			require.Empty(t, e.Finish().DegradedNodes)
 			e.World.RunFor(10 * time.Second)
-			require.Zero(t, test.countFull(describeRadio(e)))
+			require.Empty(t, listFullHops(describeRadio(e)))
 		})
 	}
 }
