@@ -154,32 +154,34 @@ func (e *Experiment) startConsumer(id checker.EndpointID) *consumer {
 }
 
 func (c *consumer) subscribe() {
-	afterSequence := c.receivedCount
+	afterSequence, subscribed := c.receivedCount, c.active
 	c.acknowledgedCount = 0
 	c.sendRequest(0, func(target *node.Node) {
 		var subscription *gateway.Subscription
 		deliver := func(results []gateway.Result, _ uint64, err error) {
-			if err != nil {
+			if err != nil && c.active == subscribed {
 				c.sendResponse(0, err, nil)
 			}
 			for _, result := range results {
-				c.sendResponse(result.Size(), nil, func() { c.receiveResult(subscription, result) })
+				c.experiment.calls.sendCall(target.Env, c.env, c.flow, result.Size(), func() { c.receiveResult(subscribed, subscription, result) })
 			}
 		}
 		subscription = target.Gateway.Consume(c.task, gateway.OutputResults, consumerName, &afterSequence, deliver)
-		c.cancels[0] = subscription.Close
+		c.cancels[0] = func() { target.Env.Clock.AfterFunc(minSilenceTimeout, subscription.Close) } // A replaced stream is drained.
 	})
 }
 
-func (c *consumer) receiveResult(subscription *gateway.Subscription, result gateway.Result) {
-	if result.Sequence != c.receivedCount+1 { // The link has dropped messages, which would end a real connection.
-		c.active.isClosed = true
+func (c *consumer) receiveResult(from *connection, subscription *gateway.Subscription, result gateway.Result) {
+	switch from.heardTime = c.env.Clock.Now(); {
+	case result.Sequence > c.receivedCount+1: // The link has dropped messages, which would end a real connection.
+		from.isClosed = true
 		return
+	case result.Sequence > c.receivedCount:
+		c.receivedCount++
+		c.experiment.meter.observeResult(decodeHeader(result.Payload))
 	}
-	c.receivedCount++
-	c.experiment.meter.observeResult(decodeHeader(result.Payload))
 	// A real stream returns its credit in acknowledgements, which need no message of their own.
-	c.active.node.Env.Clock.AfterFunc(c.experiment.oneWayDelay, func() { subscription.Release(result.Size()) })
+	from.node.Env.Clock.AfterFunc(c.experiment.oneWayDelay, func() { subscription.Release(result.Size()) })
 }
 
 func (c *consumer) acknowledgePeriodically() {

@@ -79,11 +79,14 @@ type stream struct {
 	location         exclusion
 	exclusions       map[string]exclusion
 	// search delays the next candidate while the active node is detached.
-	search       exclusion
-	searched     string
-	connections  []*connection
-	active       *connection
-	silenceTimes map[*node.Node]time.Duration
+	search      exclusion
+	searched    string
+	connections []*connection
+	active      *connection
+	// spare is the connection that has been opened because the others are silent. The next one may follow at nextSpareTime.
+	spare         *connection
+	nextSpareTime time.Duration
+	silenceTimes  map[*node.Node]time.Duration
 	// generation counts the changes of active. cancels ends the requests of the present one.
 	generation int
 	cancels    map[uint64]func()
@@ -100,9 +103,9 @@ type connection struct {
 func (c *connection) getName() string { return c.node.Env.Self.Name }
 
 type route struct {
-	preferred, fallback  string
-	isDetached, hasCells bool
-	timeScale            timescale.Scale
+	preferred, fallback, spare string
+	isDetached, hasCells       bool
+	timeScale                  timescale.Scale
 }
 
 // exclusion is a period that doubles with each consecutive failure.
@@ -178,6 +181,9 @@ func (s *stream) superviseConnections() {
 	if len(s.connections) > 0 && !slices.Contains(s.connections, s.active) {
 		s.activate(s.connections[0])
 	}
+	if delay := s.computeSpareDelay(); delay < keepaliveInterval/2 {
+		s.env.Clock.AfterFunc(delay, s.connectSpare)
+	}
 }
 
 // chooseNode returns the node for a stream without any connection, or "" if none is running.
@@ -240,6 +246,7 @@ func (s *stream) connect(name string) *connection {
 		}
 		target.Env.Clock.AfterFunc(routePollInterval, pollRoute)
 		current := route{isDetached: target.IsDetached(), hasCells: target.Control.State().HasGeography(), timeScale: sent.timeScale}
+		current.spare = target.Gateway.SelectSpareNode(s.task)
 		if current.preferred, current.fallback = s.selectNodes(target.Gateway, s.task); current != sent || target.Env.Clock.Now() >= keepaliveTime {
 			current.timeScale = target.Env.Network.TimeScale() // Its change alone waits for the next keepalive.
 			sent, keepaliveTime = current, target.Env.Clock.Now()+current.timeScale.KeepaliveInterval()
@@ -259,6 +266,9 @@ func (s *stream) handleRoute(from *connection, received route) {
 		s.env.Network.SetTimeScale(received.timeScale)
 	}
 	previous := from.route
+	if from == s.spare {
+		s.handleSpareAnswer()
+	}
 	from.route, from.heardTime = &received, s.env.Clock.Now()
 	if s.hasBackup && from != s.active && previous != nil && previous.preferred != received.preferred &&
 		received.preferred == from.getName() && !received.isDetached {
@@ -282,7 +292,7 @@ func (s *stream) followRoute(current route) {
 		backup = s.connect(current.fallback).getName()
 	}
 	for _, other := range s.connections {
-		other.isClosed = other.isClosed || !slices.Contains([]string{active, candidate, backup}, other.getName())
+		other.isClosed = other.isClosed || other != s.spare && !slices.Contains([]string{active, candidate, backup}, other.getName())
 	}
 	if candidate == active || !s.isUsable(candidate) {
 		return
