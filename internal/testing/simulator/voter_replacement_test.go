@@ -2,10 +2,15 @@ package simulator_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/platform/sim"
+	"furrow.example/furrow/internal/testing/simulator"
 )
 
 // Each departure follows the arrival of a fourth live node by two seconds, and no node returns.
@@ -25,4 +30,20 @@ func TestThreeLiveNodesAreReplacedOneByOne(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestVoterThatSendsHeartbeatsButDoesNotVoteIsReplacedOnce(t *testing.T) {
+	t.Parallel()
+	cluster, err := simulator.StartCluster(simulator.Options{Seed: 1, NodeCount: 24})
+	require.NoError(t, err)
+	cluster.World.RunFor(15 * time.Second)
+	state := cluster.Node("n24").Control.State()
+	slow, epoch := state.Voters()[0], state.ConfigEpoch()
+	cluster.World.Intercept = func(packet sim.Packet) bool {
+		return packet.To != slow.Name || packet.Service != platform.ServiceConsensus
+	}
+	require.True(t, cluster.World.RunUntil(25*time.Second, func() bool { return !slices.Contains(state.Voters(), slow) }))
+	cluster.World.RunFor(30 * time.Second)
+	require.Equal(t, epoch+1, state.ConfigEpoch())
+	require.True(t, state.IsLive(slow))
 }

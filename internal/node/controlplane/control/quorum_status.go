@@ -31,6 +31,11 @@ func (s *Service) InspectQuorum(done func(QuorumStatus)) {
 	})
 }
 
+// ListSilentVoters passes done the QuorumStatus.SilentVoters of InspectQuorum.
+func (s *Service) ListSilentVoters(done func(names []string)) {
+	s.InspectQuorum(func(status QuorumStatus) { done(status.SilentVoters) })
+}
+
 func (s *Service) explainMissingQuorum(silentVoters []string) string {
 	voterCount := len(s.group.Config().Voters)
 	switch {

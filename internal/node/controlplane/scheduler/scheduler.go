@@ -32,6 +32,7 @@ type Control interface {
 	Submit(requestID uint64, operations []controlstate.Operation, timeout time.Duration, done func(results []error, err error))
 	ProposeDeferred(operations []controlstate.Operation, timeout time.Duration, done func(results []error, err error))
 	CheckQuorum(done func(hasQuorum bool))
+	ListSilentVoters(done func(names []string))
 	Reconfigure(voters []ident.Member)
 }
 

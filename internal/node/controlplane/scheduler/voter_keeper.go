@@ -11,6 +11,8 @@ import (
 )
 
 const (
+	// votersSubject ranks the voters. No node can have this name.
+	votersSubject = "/voters"
 	// voterReviewDelay lets the joins of nodes that start together share one reconfiguration.
 	voterReviewDelay    = 100 * time.Millisecond
 	voterReviewInterval = 5 * time.Second
@@ -27,8 +29,9 @@ const (
 // voterKeeper reconfigures the voters whenever they differ from chooseVoters.
 type voterKeeper struct {
 	*view
-	proposer *proposer
-	alarm    *platform.Alarm
+	proposer   *proposer
+	slowVoters *slowVoterWatch
+	alarm      *platform.Alarm
 
 	// outdatedEpoch is the configuration that this node has found outdated since outdatedAt, or zero.
 	outdatedEpoch uint64
@@ -42,7 +45,7 @@ type voterKeeper struct {
 }
 
 func newVoterKeeper(shared *view, proposer *proposer) *voterKeeper {
-	keeper := &voterKeeper{view: shared, proposer: proposer}
+	keeper := &voterKeeper{view: shared, proposer: proposer, slowVoters: &slowVoterWatch{view: shared}}
 	keeper.alarm = platform.NewAlarm(shared.env.Clock, keeper.reviewVoters)
 	keeper.scheduleReview()
 	return keeper
@@ -69,6 +72,7 @@ func (k *voterKeeper) reviewVoters() {
 	if !slices.Contains(k.state.Voters(), k.env.Self) {
 		return
 	}
+	k.slowVoters.probeIfDue()
 	newVoters, isChanged := k.findNewVoters()
 	if !isChanged {
 		k.outdatedEpoch = 0
@@ -84,7 +88,7 @@ func (k *voterKeeper) reviewVoters() {
 		k.waitStartedAt = now
 		return
 	}
-	if now < max(k.nextAttemptAt, k.waitStartedAt+time.Duration(k.rankSelf("/voters"))*attemptTime) || !k.canAct() {
+	if now < max(k.nextAttemptAt, k.waitStartedAt+time.Duration(k.rankSelf(votersSubject))*attemptTime) || !k.canAct() {
 		return
 	}
 	k.nextAttemptAt = now + proposalTimeout
@@ -102,6 +106,7 @@ func (k *voterKeeper) findNewVoters() (voters []ident.Member, isChanged bool) {
 	voters = chooseVoters(k.state, voterEvidence{
 		getCondition: k.getCondition, getUptime: k.history.estimateUptime,
 		rateNode: k.history.leaves.rateNode, mayReplaceVolatile: k.env.Clock.Now()-k.votersChangedAt >= quietTime,
+		slowVoter: k.slowVoters.findSlowVoter(),
 	})
 	return voters, !areCurrentVoters(k.state, voters)
 }

@@ -141,6 +141,8 @@ type voterEvidence struct {
 	rateNode func(*controlstate.Node) volatility
 	// mayReplaceVolatile permits the replacement of one working voter by a node of a kind that leaves less often.
 	mayReplaceVolatile bool
+	// slowVoter, if not "", precedes the volatile voters.
+	slowVoter string
 }
 
 // chooseVoters returns the voters that the cluster should have, sorted. It prefers labeled nodes, then a spread over zones, then
@@ -159,6 +161,10 @@ func chooseVoters(state *controlstate.State, evidence voterEvidence) []ident.Mem
 		}
 	}
 	voters := selectVoters(state, candidates, count, zoneLimit)
+	if index := slices.IndexFunc(candidates, func(candidate voterCandidate) bool { return candidate.member.Name == evidence.slowVoter }); index >= 0 {
+		volatileVoters = []voterCandidate{candidates[index]}
+		volatileVoters[0].volatility = volatilityHigh + 1 // Its replacement ranks no lower otherwise, so no other voter reverses this.
+	}
 	if evidence.mayReplaceVolatile && areCurrentVoters(state, voters) && len(volatileVoters) > 0 {
 		// The epoch changes with every barrier, so a voter without a replacement does not block the others for long.
 		replaced := volatileVoters[state.ConfigEpoch()%uint64(len(volatileVoters))]

@@ -178,6 +178,11 @@ func (s *Service) CheckQuorum(done func(hasQuorum bool)) {
 	})
 }
 
+// ListSilentVoters reports none.
+func (s *Service) ListSilentVoters(done func(names []string)) {
+	s.CheckQuorum(func(bool) { done(nil) })
+}
+
 // ConfirmDeleted reports whether the authority has a quorum and lacks the pipeline.
 func (s *Service) ConfirmDeleted(id ident.PipelineID, done func(isDeleted bool)) {
 	s.CheckQuorum(func(hasQuorum bool) {
