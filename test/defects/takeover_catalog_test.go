@@ -75,9 +75,9 @@ var takeoverCatalog = []defect{
 	},
 	{
 		name:     "P3 reach a local verdict while an observer hears the suspect",
-		file:     detectorDirectory + "/investigation.go",
-		original: "i.countAccusers(now) >= i.observerCount",
-		mutated:  "true",
+		file:     detectorDirectory + "/local_decider.go",
+		original: "newProbeRequest(current.node.Member), missing...)",
+		mutated:  "newProbeRequest(current.node.Member), missing[:0]...)",
 		check:    check{detectorDirectory, "TestNoLocalVerdictWhileOneObserverHearsSuspect", "Should be false"},
 	},
 	{

@@ -52,16 +52,13 @@ func (d *decider) requestProbesIfDue(current *investigation, now time.Duration, 
 	suspect := current.node.Member
 	recipients := RankVoters(d.state, suspect.Name)
 	if len(current.accusations) < current.observerCount {
-		for _, observer := range chooseObservers(d.state, suspect.Name) {
-			recipients = append(recipients, observer.Name)
-		}
+		recipients = append(recipients, listObserverNames(d.state, suspect.Name)...)
 	}
 	slices.Sort(recipients)
 	recipients = slices.DeleteFunc(slices.Compact(recipients), func(name string) bool {
 		return name == d.env.Self.Name || current.findAccusation(name) >= 0
 	})
-	request := &detectorpb.ProbeRequest{Suspect: suspect.Encode()}
-	sendDatagram(d.env, &detectorpb.Envelope{Message: &detectorpb.Envelope_ProbeRequest{ProbeRequest: request}}, recipients...)
+	sendDatagram(d.env, newProbeRequest(suspect), recipients...)
 
 	current.nextRequestAt = now + limits.timeout
 	if !current.hasRequestedProbes && len(recipients) > 0 {
@@ -74,7 +71,7 @@ func (d *decider) requestProbesIfDue(current *investigation, now time.Duration, 
 
 // isDecidedLocally reports whether the evidence suffices for the suspect's standbys, so that waiting would prevent no failover.
 func (d *decider) isDecidedLocally(current *investigation, now time.Duration) bool {
-	return current.hasLocalDeciders && current.isConclusive(d.state, now)
+	return current.hasLocalDeciders && current.isConclusive(d.state, now, 0)
 }
 
 // handleProbeRequest keeps no state: the probe and its reply name the requester.

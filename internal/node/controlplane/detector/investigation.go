@@ -52,7 +52,7 @@ type investigation struct {
 	firstProbeAt time.Duration
 	nextReportAt time.Duration
 	forwardCount int
-	// These schedule the probes by other nodes. See indirect.go.
+	// These schedule the probes by other nodes. See indirect.go and localDecider.askMissingObserver.
 	hasRequestedProbes               bool
 	nextRequestAt, earliestVerdictAt time.Duration
 
@@ -216,15 +216,15 @@ func (i *investigation) isWaiting(now time.Duration, limits thresholds) bool {
 	return i.hasLocalDeciders && !i.isAccused && now-i.openedAt < limits.timeout
 }
 
-// isConclusive reports whether every observer of the suspect is reporting it. On a mesh, one of them must share its cell,
-// because one failed link can hide it from all others.
-func (i *investigation) isConclusive(state *controlstate.State, now time.Duration) bool {
+// isConclusive reports whether all observers of the suspect but maxMissingCount are reporting it. On a mesh, one of them must
+// share its cell, because one failed link can hide it from all others.
+func (i *investigation) isConclusive(state *controlstate.State, now time.Duration, maxMissingCount int) bool {
 	isInOwnCell := func(report accusation) bool {
 		accuser, found := state.Node(report.accuser)
 		return found && state.ShareCell(accuser, i.node)
 	}
-	isUnanimous := i.observerCount > 0 && i.countAccusers(now) >= i.observerCount
-	return isUnanimous && (!state.HasGeography() || slices.ContainsFunc(i.accusations, isInOwnCell))
+	hasEnoughAccusers := i.observerCount > 0 && i.countAccusers(now) >= i.observerCount-maxMissingCount
+	return hasEnoughAccusers && (!state.HasGeography() || slices.ContainsFunc(i.accusations, isInOwnCell))
 }
 
 // supportsAnnouncement reports whether the suspect's standbys should prepare their takeovers, which costs each a claim and a
@@ -244,8 +244,13 @@ func (i *investigation) supportsVerdict(now time.Duration, limits thresholds) bo
 	if i.countAccusers(now) < 2 {
 		probingTime *= 2
 	}
-	return i.isAccused && now-i.accusedAt <= i.heartbeatInterval && (!i.hasRequestedProbes || now >= i.earliestVerdictAt+rankDelay) &&
+	return i.isAccused && now-i.accusedAt <= i.heartbeatInterval &&
 		now-i.accusedSince >= probingTime+rankDelay && i.getSilence(now) >= limits.timeout+rankDelay
+}
+
+// awaitsIndirectProbes reports whether a node that this decider has asked to probe the suspect may still answer.
+func (i *investigation) awaitsIndirectProbes(now time.Duration, limits thresholds) bool {
+	return i.hasRequestedProbes && now < i.earliestVerdictAt+i.getRankDelay(limits)
 }
 
 // computeProbeDelay returns the time until the next probe. Only the probes just before the verdict need to be frequent: an

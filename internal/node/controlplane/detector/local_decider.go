@@ -21,14 +21,15 @@ const (
 
 // localDecider investigates the suspects whose tasks this node would take over, so that no takeover waits for a voter.
 //
-// It reaches a verdict only while every observer of the suspect is reporting. One that still hears the suspect thus prevents
-// it, and so does a partition between this node and any observer. All other cases are left to the voters, which can tell
-// failed routes from failed nodes.
+// It reaches a verdict only while every observer of the suspect is reporting, or all but one that has been asked to probe it. An
+// observer that still hears the suspect thus prevents it, and so does a partition between this node and two observers. All
+// other cases are left to the voters, which can tell failed routes from failed nodes.
 type localDecider struct {
-	env    platform.Env
-	state  *controlstate.State
-	timing *timing
-	health *healthTable
+	env      platform.Env
+	state    *controlstate.State
+	timing   *timing
+	health   *healthTable
+	observer *observer
 	// restart and learnFromSilence are those of the node's decider.
 	restart          *restartTracker
 	learnFromSilence func(current *investigation, now time.Duration, limits thresholds)
@@ -40,9 +41,9 @@ type localDecider struct {
 	nextReplyAt time.Duration
 }
 
-func newLocalDecider(voter *decider) *localDecider {
+func newLocalDecider(voter *decider, observer *observer) *localDecider {
 	d := &localDecider{
-		env: voter.env, state: voter.state, timing: voter.timing, health: voter.health,
+		env: voter.env, state: voter.state, timing: voter.timing, health: voter.health, observer: observer,
 		restart: voter.restart, learnFromSilence: voter.learnFromSilence,
 	}
 	d.alarm = platform.NewAlarm(d.env.Clock, d.advanceInvestigations)
@@ -101,7 +102,9 @@ func (d *localDecider) advanceInvestigations() {
 			return now >= current.closeAt && !current.isAccusedNow(now)
 		}
 		// The reports end soon after the timeout. If they end earlier, their refutations were lost, or this node is cut off.
-		hasLapsed, name := current.countAccusers(now) == 0, current.node.Member.Name
+		// During and just after a fade of this node, its preparations stay for the voters' verdict.
+		mayBeFade := d.observer.mayBeFading(now) && current.getSilence(now) < 2*d.timing.getTimeout()
+		hasLapsed, name := current.countAccusers(now) == 0 && !mayBeFade, current.node.Member.Name
 		if hasLapsed && current.isAnnounced && current.getSilence(current.accusedAt) < d.timing.getTimeout() && d.health.getHealth(name) != Failed {
 			d.announceHealth(current, Alive)
 		}
@@ -130,7 +133,13 @@ func (d *localDecider) advanceInvestigation(current *investigation, now time.Dur
 	// The observers report an earlier end of the silence, and any end that no verdict of this node can precede.
 	// The slack of half an interval keeps timer noise from skipping a probe.
 	isNearVerdict := silence >= limits.timeout-limits.responseTime-finalProbeCount*limits.probeInterval || limits.isLossy
-	if now >= current.nextProbeAt && isNearVerdict && (current.isConclusive(d.state, now) || !current.areReportsDue(now, limits)) {
+	isUnanimous := current.isConclusive(d.state, now, 0)
+	lacksOneObserver := !isUnanimous && current.observerCount == maxObserverCount && !limits.isLossy && current.isConclusive(d.state, now, 1)
+	if lacksOneObserver {
+		d.askMissingObserver(current, now, limits)
+	}
+	isConclusive := isUnanimous || lacksOneObserver && current.hasRequestedProbes && !current.awaitsIndirectProbes(now, limits)
+	if now >= current.nextProbeAt && isNearVerdict && (isUnanimous || lacksOneObserver || !current.areReportsDue(now, limits)) {
 		current.firstProbeAt, current.nextProbeAt = cmp.Or(current.firstProbeAt, now), now+limits.probeInterval/2
 		probe := &detectorpb.Probe{Incarnation: current.node.Member.Incarnation, IsLocal: true}
 		sendDatagram(d.env, &detectorpb.Envelope{Message: &detectorpb.Envelope_Probe{Probe: probe}}, current.node.Member.Name)
@@ -138,7 +147,7 @@ func (d *localDecider) advanceInvestigation(current *investigation, now time.Dur
 	hasProbed := current.firstProbeAt != 0 && now-current.firstProbeAt >= limits.responseTime+limits.jitterAllowance+limits.probeInterval
 	switch {
 	case d.restart.mayBeRecovering(current, now):
-	case hasProbed && current.isConclusive(d.state, now) && current.supportsVerdict(now, limits) &&
+	case hasProbed && isConclusive && current.supportsVerdict(now, limits) &&
 		current.getSilence(current.informedAt+limits.probeInterval) >= limits.timeout: // The prefetch of inputs may fill this node's downlink.
 		current.phase, current.closeAt = phaseDecided, now+limits.timeout
 		d.env.Logger.Info("node failed", "node", current.node.Member.Name)
@@ -149,6 +158,23 @@ func (d *localDecider) advanceInvestigation(current *investigation, now time.Dur
 	case silence < limits.timeout:
 		d.alarm.FireWithin(limits.timeout - silence)
 	}
+}
+
+// askMissingObserver sends probe requests from when the answer of an observer that hears the suspect just precedes the timeout.
+func (d *localDecider) askMissingObserver(current *investigation, now time.Duration, limits thresholds) {
+	answerTime := 2*limits.responseTime + limits.jitterAllowance + limits.probeInterval
+	if now < current.nextRequestAt || current.getSilence(now) < limits.timeout-answerTime {
+		return
+	}
+	current.nextRequestAt = now + limits.timeout
+	if !current.hasRequestedProbes { // The second request makes up for loss.
+		current.hasRequestedProbes, current.earliestVerdictAt, current.nextRequestAt = true, now+answerTime, now+limits.probeInterval/2
+	}
+	missing := slices.DeleteFunc(listObserverNames(d.state, current.node.Member.Name), func(name string) bool {
+		index := current.findAccusation(name)
+		return index >= 0 && now <= current.accusations[index].expiresAt
+	})
+	sendDatagram(d.env, newProbeRequest(current.node.Member), missing...)
 }
 
 // handleProbe tells all local deciders of this node that it is alive. Whichever probe first passes the end of a fade thus

@@ -164,7 +164,30 @@ func TestQueueOnTheDownlinkOfAStandbyCausesNoVerdict(t *testing.T) {
 	require.Empty(t, *verdicts)
 }
 
-func TestStandbysLeaveASuspectWithALostObserverToTheVoters(t *testing.T) {
+func TestStandbysReachVerdictsWithoutOneLostObserver(t *testing.T) {
+	t.Parallel()
+	fleet := startStandbyFleet(t, 1)
+	deciders := fleet.listLocalDeciders(suspect)
+	observers := slices.DeleteFunc(fleet.listObservers(suspect), func(name string) bool { return slices.Contains(deciders, name) })
+	verdicts := fleet.recordLocalVerdicts()
+	fleet.Disconnect(suspect, observers[0])
+	fleet.RunFor(440 * time.Millisecond)
+	require.True(t, slices.ContainsFunc(*verdicts, func(v recordedVerdict) bool { return v.node.Member.Name == suspect }))
+}
+
+func TestStandbyKeepsItsSuspicionDuringItsOwnFade(t *testing.T) {
+	t.Parallel()
+	fleet := startStandbyFleet(t, 1)
+	standby := fleet.listLocalDeciders(suspect)[0]
+	fleet.Disconnect(suspect)
+	fleet.RunFor(290 * time.Millisecond)
+	require.Equal(t, Suspected, fleet.detectors[standby].Health(suspect))
+	fleet.detectors[standby].Watch(func(name string, health Health) { require.False(t, name == suspect && health == Alive) })
+	fleet.runOutage(280*time.Millisecond, time.Second, standby)
+	require.Equal(t, Failed, fleet.detectors[standby].Health(suspect))
+}
+
+func TestMessagesOfLocalDecidersEndSoonWithoutAQuorum(t *testing.T) {
 	t.Parallel()
 	fleet := startStandbyFleet(t, 1)
 	fleet.Authority.HasQuorum = false

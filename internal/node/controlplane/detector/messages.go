@@ -49,6 +49,10 @@ func newProbe(target ident.Member, learnedTimeout time.Duration) *detectorpb.Env
 	return &detectorpb.Envelope{Message: &detectorpb.Envelope_Probe{Probe: probe}}
 }
 
+func newProbeRequest(suspect ident.Member) *detectorpb.Envelope {
+	return &detectorpb.Envelope{Message: &detectorpb.Envelope_ProbeRequest{ProbeRequest: &detectorpb.ProbeRequest{Suspect: suspect.Encode()}}}
+}
+
 func newProbeReply(probe *detectorpb.Probe) *detectorpb.Envelope {
 	reply := &detectorpb.ProbeReply{Incarnation: probe.GetIncarnation(), Requester: probe.GetRequester()}
 	return &detectorpb.Envelope{Message: &detectorpb.Envelope_ProbeReply{ProbeReply: reply}}

@@ -107,6 +107,13 @@ func chooseObservers(state *controlstate.State, name string) []ident.Member {
 	return observers
 }
 
+func listObserverNames(state *controlstate.State, name string) (names []string) {
+	for _, observer := range chooseObservers(state, name) {
+		names = append(names, observer.Name)
+	}
+	return names
+}
+
 // rateObserverDistance puts the last observer in its subject's cell, which still hears it when a backhaul link fails, and
 // the others in adjacent cells.
 func rateObserverDistance(hopCount, index, zoneUseCount int) int {
