@@ -36,11 +36,19 @@ func (l *Log) anticipateVerdict() (hasChanged bool) {
 	}
 	suspect := l.followers[position]
 	candidate, found := l.findReaderSuccessor(suspect, l.followers[1-position])
-	if !found || !l.env.Budget.AdmitOptional(platform.WorkWitnessChange) {
+	if !found || !l.admitAnticipation() {
 		return false
 	}
 	l.anticipation = &anticipation{suspect: suspect.member, substitute: l.exchangeFollower(position, candidate)}
 	return true
+}
+
+// admitAnticipation waits for routes only on a mesh. Elsewhere, several silent peers are several failures.
+func (l *Log) admitAnticipation() bool {
+	if l.service.control.State().HasGeography() {
+		return l.env.Budget.AdmitOptional(platform.WorkWitnessChange)
+	}
+	return !l.env.Budget.IsBehind() && l.env.Budget.AdmitRepair(platform.WorkWitnessChange)
 }
 
 // findReaderSuccessor returns the follower that the verdict on suspect would bring, if that node owns a reader of the log.

@@ -29,6 +29,8 @@ type claim struct {
 	// isRepeated means that this node has run the task on an earlier claim that expected the same epoch.
 	isRepeated         bool
 	hasRequestedSuffix bool
+	// followsRejection means that this claim replaces one whose ballot was too low.
+	followsRejection bool
 	// expiry withdraws the claim.
 	expiry *platform.Alarm
 }
@@ -58,6 +60,17 @@ func (s *Service) TakeOverLog(record, expected *controlstate.Task) {
 	s.claimLog(record, expected, record.Owner.Name, true, false)
 	if log := s.logs[record.ID]; log != nil {
 		log.claim.isLocal = true
+	} else {
+		s.proposeIfRangeIsClosed(record, expected)
+	}
+}
+
+// proposeIfRangeIsClosed follows a local verdict without a claim. If the owner was replacing its witnesses, no rival can commit
+// either, so the standby need not wait for the later verdict of a voter.
+func (s *Service) proposeIfRangeIsClosed(record, expected *controlstate.Task) {
+	isClosed := s.replicas.GetOrCreate(record.ID).Accepted().Epoch >= record.GetBaseBallot()+maxClaimOffset
+	if isClosed && record.Standby == s.env.Self.Name && s.control.IsConnected() && !s.env.Budget.IsBehind() {
+		s.renewer.proposeTakeover(record, expected)
 	}
 }
 
@@ -193,6 +206,22 @@ func (l *Log) withdrawClaim() {
 	if l.phase != phaseClosed && l.isPreparing() {
 		l.Close()
 		l.reportClaim()
+	}
+}
+
+// repeatRejectedClaim follows reportClaim. Only replicas learn of an owner's bids, and only soon after them, so a first claim may be
+// too low. One repetition corrects that, and two rivals cannot continue to pass each other.
+func (l *Log) repeatRejectedClaim() {
+	s, rejected := l.service, l.claim
+	record, found := s.control.State().Task(l.task)
+	if l.witnesses.rejectingFence < l.epoch || rejected.followsRejection || !found || record.Epoch != rejected.previous.Epoch || s.logs[l.task] != nil {
+		return
+	}
+	s.claimLog(record, rejected.expected, rejected.suspects[0], rejected.hasVerdict, rejected.isRepeated)
+	if repeated := s.logs[l.task]; repeated != nil {
+		repeated.claim.followsRejection, repeated.claim.isLocal = true, rejected.isLocal
+	} else if rejected.isLocal {
+		s.proposeIfRangeIsClosed(record, rejected.expected)
 	}
 }
 

@@ -159,3 +159,29 @@ func TestSuccessorOfALostStandbyNeitherWritesToItNorReadsFromIt(t *testing.T) {
 	second.commitEntries(1, 100)
 	second.readAll()
 }
+
+func TestClaimBelowTheOwnersBallotIsRepeated(t *testing.T) {
+	t.Parallel()
+	c, first, successor := startWithClaims(t)
+	first.log.witnesses.outbidClaim(first.log.Ballot() + 10) // Only replicas learn of this bid.
+	first.log.scheduleAdvance()
+	c.RunFor(3 * testRound)
+	c.failNodes("n0", "n1")
+	first.history.claimOn(successor, "", false)
+	c.RunFor(3 * testRound)
+	claimed := c.nodes[successor].service.logs[first.history.task]
+	require.True(t, claimed != nil && claimed.witnesses.isFenceComplete())
+}
+
+func TestStandbyProposesItsAssignmentIfTheOwnerHasClosedTheRange(t *testing.T) {
+	t.Parallel()
+	c, first := startWithClaimsAndSeparateWitnesses(t)
+	h := first.history
+	c.preferWitnesses("n0", newWitnesses...)
+	c.waitUntil(time.Minute, "the closing bid", func() bool { return first.log.Ballot() == first.log.witnesses.getClosingBallot() })
+	c.Host("n0").Crash()
+	h.reachLocalVerdict("n1", "n3")
+	c.waitUntil(time.Second, "the assignment", func() bool { return h.getRecord().Owner.Name == "n1" && h.findOwner() != nil })
+	h.findOwner().waitUntilCommitted(time.Second)
+	h.findOwner().requireComplete()
+}

@@ -299,6 +299,7 @@ func (l *Log) reportFence() {
 	l.Close()
 	if l.isPreparing() {
 		l.reportClaim()
+		l.repeatRejectedClaim()
 		return
 	}
 	l.service.renewer.renewIfUnreplaced(l.task, l.assignedEpoch)

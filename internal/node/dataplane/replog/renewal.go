@@ -100,10 +100,7 @@ func (r *epochRenewer) proposeRenewals() {
 			roles = record
 		}
 		if roles.Owner == r.env.Self && len(operations) < maxTasksPerProposal {
-			operations = append(operations, controlstate.Assign{
-				Task: due.task, Epoch: due.epoch, Owner: roles.Owner, Standby: roles.Standby, SecondStandby: roles.SecondStandby,
-				IsLogOnly: roles.IsLogOnly,
-			})
+			operations = append(operations, newAssign(record, roles))
 			previousOwners = append(previousOwners, record.Owner.Name)
 		}
 		return roles.Owner != r.env.Self
@@ -125,6 +122,21 @@ func (r *epochRenewer) proposeRenewals() {
 			r.alarm.Reset(0)
 		}
 	})
+}
+
+// proposeTakeover proposes the assignment that turns record into expected once. It has stopped no owner, so nothing depends on it.
+func (r *epochRenewer) proposeTakeover(record, expected *controlstate.Task) {
+	r.control.Propose(0, []controlstate.Operation{newAssign(record, expected)}, renewalDelay, func(results []error, err error) {
+		if err == nil && results[0] == nil {
+			r.logTakeover(record.ID, record.Owner.Name)
+		}
+	})
+}
+
+func newAssign(record, roles *controlstate.Task) controlstate.Assign {
+	return controlstate.Assign{
+		Task: record.ID, Epoch: record.Epoch, Owner: roles.Owner, Standby: roles.Standby, SecondStandby: roles.SecondStandby, IsLogOnly: roles.IsLogOnly,
+	}
 }
 
 // logTakeover writes the trace event that the proposer of an assignment owes.
