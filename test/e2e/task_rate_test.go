@@ -17,19 +17,24 @@ import (
 // BenchmarkTaskRate measures 32-byte messages from a producer through one counting task to a consumer, on three nodes.
 // Use -benchtime 500000x.
 func BenchmarkTaskRate(b *testing.B) {
-	goTaskPath := filepath.Join(b.TempDir(), "gotask")
-	output, err := exec.Command("go", "build", "-o", goTaskPath, "./testdata/gotask").CombinedOutput()
-	require.NoError(b, err, "%s", output)
-	for _, stage := range []*furrowv1.StageSpec{
-		{Name: "in-process", Handler: "count"},
-		{Name: "go-subprocess", Command: []string{goTaskPath}},
-		{Name: "python", Command: []string{"python3", getCountScriptPath(b)}},
-		{Name: "python-keyed", Command: []string{"python3", getKeyedScriptPath(b)}},
-	} {
+	for _, stage := range listCountingStages(b) {
 		b.Run(stage.Name, func(b *testing.B) { measureTaskRate(b, stage, 1) })
 		for _, keyCount := range []int{10_000, 100_000} { // The directory of the last does not stay in memory.
 			b.Run(fmt.Sprintf("%s-%d-keys", stage.Name, keyCount), func(b *testing.B) { measureTaskRate(b, stage, keyCount) })
 		}
+	}
+}
+
+// listCountingStages returns the same task for each way to run code.
+func listCountingStages(b *testing.B) []*furrowv1.StageSpec {
+	goTaskPath := filepath.Join(b.TempDir(), "gotask")
+	output, err := exec.Command("go", "build", "-o", goTaskPath, "./testdata/gotask").CombinedOutput()
+	require.NoError(b, err, "%s", output)
+	return []*furrowv1.StageSpec{
+		{Name: "in-process", Handler: "count"},
+		{Name: "go-subprocess", Command: []string{goTaskPath}},
+		{Name: "python", Command: []string{"python3", getCountScriptPath(b)}},
+		{Name: "python-keyed", Command: []string{"python3", getKeyedScriptPath(b)}},
 	}
 }
 
