@@ -24,8 +24,8 @@ var largeBatchSizes = []struct{ mebibytes, count int }{{1, 1}, {1, 128}, {16, 1}
 func runLargeBatches(b *testing.B, measure func(*testing.B, messageBatch)) {
 	for _, size := range largeBatchSizes {
 		b.Run(fmt.Sprintf("%dx%dMiB", size.count, size.mebibytes), func(b *testing.B) {
-			payload := make([]byte, size.mebibytes<<20-8) // The handler count prepends a number.
-			_, _ = rand.Read(payload)
+			// The counting tasks decode their input, and prepend a number.
+			payload := bytes.Repeat([]byte(rand.Text()), size.mebibytes<<16)[:size.mebibytes<<20-8]
 			measure(b, messageBatch{startBenchmarkCluster(b, 3), "frames", payload, size.count})
 		})
 	}
