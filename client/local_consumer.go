@@ -6,9 +6,11 @@ import (
 	"io"
 	"time"
 
+	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/metadata"
 	"furrow.example/furrow/internal/server/api/wire"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+	"furrow.example/furrow/task"
 )
 
 const (
@@ -71,14 +73,37 @@ func (c *Client) DeleteLocalConsumer(ctx context.Context, config LocalConsumerCo
 func (l *LocalConsumer) selectNode(context.Context) (string, error) { return l.config.Address, nil }
 
 func (l *LocalConsumer) fetchResults(ctx context.Context, wait time.Duration) error {
-	request := &furrowv1.FetchLocalRequest{Consumer: l.consumer, AfterId: l.fetchedID, MaxCount: localFetchCount, WaitMs: uint32(wait.Milliseconds())}
+	request := &furrowv1.FetchLocalRequest{Consumer: l.consumer, AfterId: l.fetchedID, MaxCount: localFetchCount, WaitMs: uint32(wait.Milliseconds()), AcceptsRanges: true}
 	response, err := callSelectedNode(ctx, l.client, l.selectNode, l.client.spoolRPC.FetchLocal, request, wire.IsRetryable)
 	if err != nil {
 		return err
 	}
 	l.consumer.PipelineId, l.consumer.Stage = response.GetPipelineId(), response.GetStage()
+	if results := response.GetResults(); len(results) > 0 && results[0].GetPayloadBytes() > 0 {
+		if err := l.completePayload(ctx, request, results[0]); err != nil {
+			return err
+		}
+	}
 	if l.buffered = response.GetResults(); len(l.buffered) > 0 {
 		l.fetchedID, l.transferTime = l.buffered[len(l.buffered)-1].GetId(), time.Now()
+	}
+	return nil
+}
+
+// completePayload adds the later ranges to the result that request has returned.
+func (l *LocalConsumer) completePayload(ctx context.Context, request *furrowv1.FetchLocalRequest, result *furrowv1.LocalResult) error {
+	size := int(min(result.GetPayloadBytes(), task.MaxMessageBytes))
+	for result.Payload = append(make([]byte, 0, size), result.Payload...); len(result.Payload) < size; {
+		request.PayloadOffset, request.WaitMs = uint32(len(result.Payload)), 0
+		response, err := callSelectedNode(ctx, l.client, l.selectNode, l.client.spoolRPC.FetchLocal, request, wire.IsRetryable)
+		if err != nil {
+			return err
+		}
+		results := response.GetResults()
+		if len(results) != 1 || results[0].GetId() != result.GetId() {
+			return errcode.New(errcode.Conflict, "result %s was acknowledged or lost while it was being read", result.GetId())
+		}
+		result.Payload, l.transferTime = append(result.Payload, results[0].GetPayload()...), time.Now()
 	}
 	return nil
 }

@@ -35,7 +35,7 @@ func (m Message) readPayload(offset, end int) ([]byte, error) {
 	}
 	data := make([]byte, end-offset)
 	if count, err := m.Reader.ReadAt(data, int64(offset)); count < len(data) {
-		return nil, errcode.New(errcode.InvalidArgument, "read %d bytes at offset %d of the payload: %v", len(data), offset, err)
+		return nil, errcode.New(errcode.InvalidArgument, "read the payload at offset %d: %v", offset, err)
 	}
 	return data, nil
 }

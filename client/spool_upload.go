@@ -7,9 +7,6 @@ import (
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
-// spoolRangeBytes is the most that a node accepts in one call.
-const spoolRangeBytes = 256 << 10
-
 // stagePayload sends the node what it lacks of the payload of the next message.
 func (p *SpoolProducer) stagePayload(ctx context.Context, message Message, staged *furrowv1.StagedPayload) (err error) {
 	added := &furrowv1.PayloadRange{Sequence: p.spooled.sequence + 1, Payload: staged}
@@ -24,7 +21,7 @@ func (p *SpoolProducer) stagePayload(ctx context.Context, message Message, stage
 		if added.Offset = response.GetStagedBytes(); err != nil || added.Offset >= staged.GetSize() {
 			break
 		}
-		added.Data, err = message.readPayload(int(added.Offset), int(min(staged.GetSize(), added.Offset+spoolRangeBytes)))
+		added.Data, err = message.readPayload(int(added.Offset), int(min(staged.GetSize(), added.Offset+wire.MaxUnaryRangeBytes)))
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"io"
 	"os"
 
@@ -10,18 +11,30 @@ import (
 )
 
 // reopenedFile opens its path for each read, so that pending messages need no descriptors.
-type reopenedFile string
+type reopenedFile struct {
+	path    string
+	initial os.FileInfo
+}
 
-func (path reopenedFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	file, err := os.Open(string(path))
+// ReadAt fails if the file has changed, because its earlier ranges may then belong to another content.
+func (f reopenedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	file, err := os.Open(f.path)
 	if err != nil {
 		return 0, err
 	}
 	defer file.Close()
-	return file.ReadAt(buffer, offset)
+	count, readError := file.ReadAt(buffer, offset)
+	current, err := file.Stat()
+	if err != nil {
+		return 0, err
+	}
+	if !os.SameFile(current, f.initial) || current.Size() != f.initial.Size() || !current.ModTime().Equal(f.initial.ModTime()) {
+		return 0, fmt.Errorf("file %s has changed while it was being published; publish it again once it is complete", f.path)
+	}
+	return count, readError
 }
 
-// readFileMessage leaves the content of a large regular file on the disk. If that changes before it is stored, its checksum fails.
+// readFileMessage leaves the content of a large regular file on the disk.
 func (p *publisher) readFileMessage(path string) (message client.Message, err error) {
 	switch info, statError := os.Stat(path); {
 	case path == "-" || statError != nil || !info.Mode().IsRegular() || info.Size() <= task.MaxInlineBytes:
@@ -29,7 +42,7 @@ func (p *publisher) readFileMessage(path string) (message client.Message, err er
 	case info.Size() > task.MaxMessageBytes:
 		err = errcode.New(errcode.TooLarge, "file %s has %d bytes; the limit is %d bytes (%d MiB)", path, info.Size(), task.MaxMessageBytes, task.MaxMessageBytes>>20)
 	default:
-		message.Reader = io.NewSectionReader(reopenedFile(path), 0, info.Size())
+		message.Reader = io.NewSectionReader(reopenedFile{path, info}, 0, info.Size())
 	}
 	if err == nil {
 		err = p.addMetadata(&message)

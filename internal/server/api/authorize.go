@@ -55,6 +55,7 @@ var requiredRoles = map[string]pki.Role{
 	rpc.FurrowServiceListConsumersProcedure:     pki.RoleMonitor,
 	rpc.FurrowServiceGetTaskLogsProcedure:       pki.RoleRead,
 	rpc.FurrowServiceFetchProcedure:             pki.RoleRead,
+	rpc.FurrowServiceReadPayloadProcedure:       pki.RoleRead,
 	rpc.FurrowServiceAcknowledgeProcedure:       pki.RoleRead,
 	rpc.FurrowServiceDeleteConsumerProcedure:    pki.RoleRead,
 	rpc.FurrowServiceConsumeStreamProcedure:     pki.RoleRead,

@@ -26,6 +26,7 @@ func (s *server) Discover(
 	var nodes []*controlstate.Node
 	err := s.loop.Call(ctx, func() {
 		state := s.node.Control.State()
+		response.AcceptsRanges = state.HasProtocol4()
 		response.IsDetached, response.RevokedNodes, nodes = !s.node.Control.IsConnected(), state.RevokedNames(), state.Nodes()
 		response.RequestEpoch, response.HasCells = state.ConfigEpoch(), state.HasGeography()
 		response.FailureTimeoutMs = wire.EncodeTimeScale(s.node.Env.Network.TimeScale())

@@ -106,10 +106,11 @@ func (s *server) Fetch(
 	}
 	windowBytes := max(1, min(f.remainingCount*readAheadBytesPerResult, maxFetchBytes)/max(1, len(tasks)))
 	output, scope := selectOutput(request.Msg.GetDeadLetters()), wire.SelectScope(request.Msg.GetStage())
+	ranges := gateway.RangeOptions{AcceptsRanges: request.Msg.GetAcceptsRanges(), MaxWholeBytes: maxFetchBytes}
 	for _, task := range tasks {
 		idPrefix := gateway.FormatResultIDPrefix(task, output)
 		history := gateway.ConsumerHistory{CursorIndex: request.Msg.GetCursorIndexes()[idPrefix]}
-		queue := s.subscribe(task, output, consumer, scope, history, nil, windowBytes, true, changed, fail, gateway.RangeOptions{})
+		queue := s.subscribe(task, output, consumer, scope, history, nil, windowBytes, true, changed, fail, ranges)
 		context.AfterFunc(ctx, queue.suspendSubscription)
 		cursor := &furrowv1.Cursor{Stage: getStageName(pipeline, task), Partition: uint32(task.Partition())}
 		f.partitions = append(f.partitions, fetchedPartition{queue, cursor, idPrefix, task.StageIndex(), hasLiveOwner[task], &fetchShare{}, false})

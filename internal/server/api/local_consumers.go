@@ -40,15 +40,19 @@ func (s *server) FetchLocal(ctx context.Context, request *connect.Request[furrow
 		defer cancel()
 	}
 	maxCount := int(min(cmp.Or(request.Msg.GetMaxCount(), defaultLocalResultCount), maxRequestMessageCount))
+	var rangeOffset *uint32
+	if request.Msg.GetAcceptsRanges() {
+		rangeOffset = new(request.Msg.GetPayloadOffset())
+	}
 	results, err := awaitResult(waitCtx, s, func(done func([]spool.LocalResult, error)) func() {
-		return s.node.Spool.FetchLocal(consumer, request.Msg.GetAfterId(), maxCount, wait > 0, done)
+		return s.node.Spool.FetchLocal(consumer, request.Msg.GetAfterId(), maxCount, rangeOffset, wait > 0, done)
 	})
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = ctx.Err()
 	}
 	response := &furrowv1.FetchLocalResponse{PipelineId: uint64(consumer.PipelineID), Stage: consumer.Stage}
 	for _, result := range results {
-		encoded := &furrowv1.LocalResult{Id: result.ID, Key: result.Key, Payload: result.Payload, IsProvisional: true}
+		encoded := &furrowv1.LocalResult{Id: result.ID, Key: result.Key, Payload: result.Payload, PayloadBytes: result.PayloadBytes, IsProvisional: true}
 		eventTime, headers := metadata.Decode(result.Metadata)
 		encoded.EventTimeUnixNs, encoded.Headers = metadata.EncodeTime(eventTime), headers
 		if !utf8.ValidString(result.Key) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -25,7 +26,7 @@ func decodeStagedPayload(encoded *furrowv1.StagedPayload) gateway.StagedPayload 
 func decodeRange(producer string, encoded *furrowv1.PayloadRange) gateway.PayloadRange {
 	return gateway.PayloadRange{
 		StagedPayload: decodeStagedPayload(encoded.GetPayload()), Producer: producer, Sequence: encoded.GetSequence(),
-		Offset: int(min(encoded.GetOffset(), math.MaxInt32)), Data: encoded.GetData(),
+		Offset: int(min(encoded.GetOffset(), task.MaxMessageBytes+1)), Data: encoded.GetData(),
 	}
 }
 
@@ -37,8 +38,9 @@ func (s *server) StagePayload(
 		return nil, err
 	}
 	id, added := tasks[task.SelectPartition(request.Msg.GetKey(), len(tasks))], decodeRange(request.Msg.GetProducer(), request.Msg.GetRange())
-	stagedBytes, err := awaitResult(ctx, s, func(done func(int, error)) func() { return s.node.Gateway.StageRange(id, added, done) })
-	return buildResponse(&furrowv1.StagePayloadResponse{StagedBytes: uint32(stagedBytes)}, err)
+	return s.stageParts(ctx, added, func(part gateway.PayloadRange, done func(int, error)) func() {
+		return s.node.Gateway.StageRange(id, part, done)
+	})
 }
 
 func (s *server) StageSpoolPayload(
@@ -51,9 +53,38 @@ func (s *server) StageSpoolPayload(
 	if err := s.resolveSpoolTarget(ctx, &target, request.Msg.GetPipelineId(), request.Msg.GetStage()); err != nil {
 		return nil, err
 	}
+	return s.stageParts(ctx, decodeRange(target.Producer, request.Msg.GetRange()), func(part gateway.PayloadRange, done func(int, error)) func() {
+		s.node.Spool.StageRange(target, request.Msg.GetKey(), part, done)
+		return func() {}
+	})
+}
+
+// stageParts passes added to stage in parts of gateway.MaxRangeBytes, all at once.
+func (s *server) stageParts(
+	ctx context.Context, added gateway.PayloadRange, stage func(gateway.PayloadRange, func(int, error)) (cancel func()),
+) (*connect.Response[furrowv1.StagePayloadResponse], error) {
+	if len(added.Data) > wire.MaxUnaryRangeBytes {
+		return nil, errcode.New(errcode.InvalidArgument, "the range of message %d has %d bytes, limit %d", added.Sequence, len(added.Data), wire.MaxUnaryRangeBytes)
+	}
 	stagedBytes, err := awaitResult(ctx, s, func(done func(int, error)) func() {
-		s.node.Spool.StageRange(target, request.Msg.GetKey(), decodeRange(target.Producer, request.Msg.GetRange()), done)
-		return nil
+		var cancels []func()
+		var firstError error
+		answerCount, maxStagedBytes := 0, 0
+		for offset := 0; offset == 0 || offset < len(added.Data); offset += gateway.MaxRangeBytes {
+			part := added
+			part.Offset, part.Data = added.Offset+offset, added.Data[offset:min(len(added.Data), offset+gateway.MaxRangeBytes)]
+			cancels = append(cancels, stage(part, func(stagedBytes int, err error) {
+				maxStagedBytes, firstError = max(maxStagedBytes, stagedBytes), cmp.Or(firstError, err)
+				if answerCount++; answerCount == len(cancels) {
+					done(maxStagedBytes, firstError)
+				}
+			}))
+		}
+		return func() {
+			for _, cancel := range slices.Backward(cancels) {
+				cancel()
+			}
+		}
 	})
 	return buildResponse(&furrowv1.StagePayloadResponse{StagedBytes: uint32(stagedBytes)}, err)
 }

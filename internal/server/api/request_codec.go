@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"errors"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -30,7 +31,7 @@ type requestCodec struct {
 const protoCodecName = "proto"
 
 func withRequestCodecs(maxFieldCount int) connect.HandlerOption {
-	return connect.WithHandlerOptions(connect.WithCodec(requestCodec{protoCodecName, maxFieldCount}),
+	return connect.WithHandlerOptions(connect.WithCodec(requestCodec{protoCodecName, maxFieldCount}), connect.WithCodec(requestCodec{rawPayloadsCodecName, maxFieldCount}),
 		connect.WithCodec(requestCodec{"json", maxFieldCount}), connect.WithCodec(requestCodec{"json; charset=utf-8", maxFieldCount}))
 }
 
@@ -39,27 +40,47 @@ func (c requestCodec) Name() string { return c.name }
 func (c requestCodec) Marshal(message any) ([]byte, error) { return c.MarshalAppend(nil, message) }
 
 func (c requestCodec) MarshalAppend(buffer []byte, message any) ([]byte, error) {
-	if c.name == protoCodecName {
+	switch c.name {
+	case protoCodecName:
 		return proto.MarshalOptions{}.MarshalAppend(buffer, message.(proto.Message))
+	case rawPayloadsCodecName:
+		return marshalRawPayloads(buffer, message.(proto.Message))
 	}
 	return protojson.MarshalOptions{}.MarshalAppend(buffer, message.(proto.Message))
 }
 
 func (c requestCodec) Unmarshal(data []byte, target any) error {
 	message := target.(proto.Message)
-	var fieldCount int
-	unmarshal := proto.Unmarshal
-	if c.name == protoCodecName {
-		fieldCount = countProtoFields(data, message.ProtoReflect().Descriptor())
-	} else {
-		fieldCount, unmarshal = countJSONFields(data), unmarshalJSON
-	}
-	if fieldCount > c.maxFieldCount {
+	if err := c.decodeRequest(data, message); errors.Is(err, errTooManyFields) {
 		storeDecodingError(message, errcode.New(errcode.TooLarge, "the request has more than %d fields and list elements", c.maxFieldCount))
-	} else if err := unmarshal(data, message); err != nil {
+	} else if err != nil {
 		storeDecodingError(message, errcode.New(errcode.InvalidArgument, "cannot decode the request: %.300s", strings.ToValidUTF8(err.Error(), "?")))
 	}
 	return nil
+}
+
+var errTooManyFields = errors.New("the request has too many fields")
+
+func (c requestCodec) decodeRequest(data []byte, message proto.Message) (err error) {
+	var payloads [][]byte
+	switch c.name {
+	case protoCodecName:
+		if countProtoFields(data, message.ProtoReflect().Descriptor()) > c.maxFieldCount {
+			return errTooManyFields
+		}
+		return proto.Unmarshal(data, message)
+	case rawPayloadsCodecName:
+		if payloads, data, err = cutRawPayloads(data); err != nil {
+			return err
+		}
+	}
+	if countJSONFields(data) > c.maxFieldCount {
+		return errTooManyFields
+	}
+	if err := unmarshalJSON(data, message); err != nil {
+		return err
+	}
+	return attachRawPayloads(message, payloads)
 }
 
 // storeDecodingError uses the unknown fields of message. Those of a decoded request never start with the tag 0.

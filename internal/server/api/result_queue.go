@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"time"
 	"unicode/utf8"
@@ -24,6 +25,8 @@ type resultQueue struct {
 	results    []gateway.Result
 	hasStarted bool
 	hasLast    bool
+	// With endsAtRange, the first range stands for its whole result, and no later one is queued. hasRange follows that range.
+	endsAtRange, hasRange bool
 	// firstResultBytes is the size of the first result, once that has arrived.
 	firstResultBytes int
 	// initialEnd is the last result that was committed when the subscription started, or 0 if it started at the end.
@@ -42,7 +45,7 @@ func (s *server) subscribe(
 	task ident.TaskID, output gateway.Output, consumer string, scope furrowv1.ConsumerScope, history gateway.ConsumerHistory, afterSequence *uint64,
 	maxWindowBytes int, isDeferred bool, changed signal, fail func(error), ranges gateway.RangeOptions,
 ) *resultQueue {
-	q := &resultQueue{loop: s.loop, cursorIndex: history.CursorIndex}
+	q := &resultQueue{loop: s.loop, cursorIndex: history.CursorIndex, endsAtRange: ranges.MaxWholeBytes > 0}
 	s.loop.Post(func() {
 		q.subscription = s.node.Gateway.ConsumeWithScope(task, output, consumer, scope, history, afterSequence,
 			func(results []gateway.Result, endSequence uint64, err error) {
@@ -147,11 +150,17 @@ func (q *resultQueue) unsubscribe() { q.loop.Post(func() { q.subscription.Close(
 func (q *resultQueue) addResults(results []gateway.Result, endSequence uint64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if q.hasRange {
+		return
+	}
 	if !q.hasStarted && len(results) > 0 {
-		q.initialEnd, q.firstResultBytes = endSequence, results[0].Size()
+		q.initialEnd, q.firstResultBytes = endSequence, max(results[0].Size(), int(results[0].PayloadBytes))
+	}
+	if index := slices.IndexFunc(results, func(result gateway.Result) bool { return !result.IsComplete() }); q.endsAtRange && index >= 0 {
+		results, q.hasRange, q.initialEnd = results[:index+1], true, min(q.initialEnd, results[index].Sequence)
 	}
 	q.hasStarted = true
-	q.results, q.hasLast = append(q.results, results...), q.subscription.HasEnded()
+	q.results, q.hasLast = append(q.results, results...), q.subscription.HasEnded() && !q.hasRange
 }
 
 // takeResults removes results until it has maxCount of them, or their encoded size has reached maxBytes.
@@ -167,13 +176,18 @@ func (q *resultQueue) takeResults(maxCount, maxBytes int) (taken []*furrowv1.Res
 		taken = append(taken, encoded)
 		encodedBytes += encoded.SizeVT()
 		creditBytes += result.Size()
-		if result.IsComplete() {
+		if q.endsAtRange {
+			encodedBytes += int(result.PayloadBytes)
+		}
+		if result.IsComplete() || q.endsAtRange {
 			q.takenSequence = result.Sequence
 		}
 	}
 	if len(taken) > 0 {
 		clear(q.results[:len(taken)])
 		q.results = q.results[len(taken):]
+	}
+	if len(taken) > 0 && !q.hasRange {
 		q.loop.Post(func() { q.subscription.Release(creditBytes) })
 	}
 	return taken, encodedBytes

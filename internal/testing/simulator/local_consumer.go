@@ -50,7 +50,7 @@ func (l *LocalConsumer) fetchResults(err error) {
 		l.attachedTo = nil
 		return
 	}
-	l.attachedTo.Spool.FetchLocal(l.consumer, l.afterID, 1+l.cluster.World.Random.IntN(20), true, func(results []spool.LocalResult, err error) {
+	l.attachedTo.Spool.FetchLocal(l.consumer, l.afterID, 1+l.cluster.World.Random.IntN(20), nil, true, func(results []spool.LocalResult, err error) {
 		if err != nil {
 			l.fetchResults(err)
 			return

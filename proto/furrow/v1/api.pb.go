@@ -24,7 +24,7 @@ var File_furrow_v1_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x13furrow/v1/api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/cluster_api.proto\x1a\x1afurrow/v1/health_api.proto\x1a\x1cfurrow/v1/location_api.proto\x1a\x1bfurrow/v1/message_api.proto\x1a\x1cfurrow/v1/overview_api.proto\x1a\x1cfurrow/v1/pipeline_api.proto\x1a\x1cfurrow/v1/producer_api.proto\x1a\x1cfurrow/v1/task_log_api.proto2\xc6\x13\n" +
+	"\x13furrow/v1/api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/cluster_api.proto\x1a\x1afurrow/v1/health_api.proto\x1a\x1cfurrow/v1/location_api.proto\x1a\x1bfurrow/v1/message_api.proto\x1a\x1cfurrow/v1/overview_api.proto\x1a\x1cfurrow/v1/pipeline_api.proto\x1a\x1cfurrow/v1/producer_api.proto\x1a\x1cfurrow/v1/task_log_api.proto2\x96\x14\n" +
 	"\rFurrowService\x12C\n" +
 	"\bDiscover\x12\x1a.furrow.v1.DiscoverRequest\x1a\x1b.furrow.v1.DiscoverResponse\x12=\n" +
 	"\x06Locate\x12\x18.furrow.v1.LocateRequest\x1a\x19.furrow.v1.LocateResponse\x12F\n" +
@@ -53,7 +53,8 @@ const file_furrow_v1_api_proto_rawDesc = "" +
 	"\x0eForgetProducer\x12 .furrow.v1.ForgetProducerRequest\x1a!.furrow.v1.ForgetProducerResponse\x12R\n" +
 	"\rListProducers\x12\x1f.furrow.v1.ListProducersRequest\x1a .furrow.v1.ListProducersResponse\x12X\n" +
 	"\x0fDeleteProducers\x12!.furrow.v1.DeleteProducersRequest\x1a\".furrow.v1.DeleteProducersResponse\x12:\n" +
-	"\x05Fetch\x12\x17.furrow.v1.FetchRequest\x1a\x18.furrow.v1.FetchResponse\x12L\n" +
+	"\x05Fetch\x12\x17.furrow.v1.FetchRequest\x1a\x18.furrow.v1.FetchResponse\x12N\n" +
+	"\vReadPayload\x12\x1d.furrow.v1.ReadPayloadRequest\x1a\x1e.furrow.v1.ReadPayloadResponse0\x01\x12L\n" +
 	"\vAcknowledge\x12\x1d.furrow.v1.AcknowledgeRequest\x1a\x1e.furrow.v1.AcknowledgeResponse\x12R\n" +
 	"\rListConsumers\x12\x1f.furrow.v1.ListConsumersRequest\x1a .furrow.v1.ListConsumersResponse\x12U\n" +
 	"\x0eDeleteConsumer\x12 .furrow.v1.DeleteConsumerRequest\x1a!.furrow.v1.DeleteConsumerResponse\x12V\n" +
@@ -88,41 +89,43 @@ var file_furrow_v1_api_proto_goTypes = []any{
 	(*ListProducersRequest)(nil),      // 24: furrow.v1.ListProducersRequest
 	(*DeleteProducersRequest)(nil),    // 25: furrow.v1.DeleteProducersRequest
 	(*FetchRequest)(nil),              // 26: furrow.v1.FetchRequest
-	(*AcknowledgeRequest)(nil),        // 27: furrow.v1.AcknowledgeRequest
-	(*ListConsumersRequest)(nil),      // 28: furrow.v1.ListConsumersRequest
-	(*DeleteConsumerRequest)(nil),     // 29: furrow.v1.DeleteConsumerRequest
-	(*PublishStreamRequest)(nil),      // 30: furrow.v1.PublishStreamRequest
-	(*ConsumeStreamRequest)(nil),      // 31: furrow.v1.ConsumeStreamRequest
-	(*DiscoverResponse)(nil),          // 32: furrow.v1.DiscoverResponse
-	(*LocateResponse)(nil),            // 33: furrow.v1.LocateResponse
-	(*BootstrapResponse)(nil),         // 34: furrow.v1.BootstrapResponse
-	(*ClusterStatus)(nil),             // 35: furrow.v1.ClusterStatus
-	(*RecoverClusterResponse)(nil),    // 36: furrow.v1.RecoverClusterResponse
-	(*ListNodesResponse)(nil),         // 37: furrow.v1.ListNodesResponse
-	(*DrainNodeResponse)(nil),         // 38: furrow.v1.DrainNodeResponse
-	(*CancelDrainResponse)(nil),       // 39: furrow.v1.CancelDrainResponse
-	(*RevokeNodeResponse)(nil),        // 40: furrow.v1.RevokeNodeResponse
-	(*RevokeTokenResponse)(nil),       // 41: furrow.v1.RevokeTokenResponse
-	(*Overview)(nil),                  // 42: furrow.v1.Overview
-	(*Pipeline)(nil),                  // 43: furrow.v1.Pipeline
-	(*ListPipelinesResponse)(nil),     // 44: furrow.v1.ListPipelinesResponse
-	(*PipelineStatus)(nil),            // 45: furrow.v1.PipelineStatus
-	(*SetPipelinePausedResponse)(nil), // 46: furrow.v1.SetPipelinePausedResponse
-	(*DeletePipelineResponse)(nil),    // 47: furrow.v1.DeletePipelineResponse
-	(*MoveTaskResponse)(nil),          // 48: furrow.v1.MoveTaskResponse
-	(*TaskLogs)(nil),                  // 49: furrow.v1.TaskLogs
-	(*PublishResponse)(nil),           // 50: furrow.v1.PublishResponse
-	(*StagePayloadResponse)(nil),      // 51: furrow.v1.StagePayloadResponse
-	(*GetProducerResponse)(nil),       // 52: furrow.v1.GetProducerResponse
-	(*ForgetProducerResponse)(nil),    // 53: furrow.v1.ForgetProducerResponse
-	(*ListProducersResponse)(nil),     // 54: furrow.v1.ListProducersResponse
-	(*DeleteProducersResponse)(nil),   // 55: furrow.v1.DeleteProducersResponse
-	(*FetchResponse)(nil),             // 56: furrow.v1.FetchResponse
-	(*AcknowledgeResponse)(nil),       // 57: furrow.v1.AcknowledgeResponse
-	(*ListConsumersResponse)(nil),     // 58: furrow.v1.ListConsumersResponse
-	(*DeleteConsumerResponse)(nil),    // 59: furrow.v1.DeleteConsumerResponse
-	(*PublishStreamResponse)(nil),     // 60: furrow.v1.PublishStreamResponse
-	(*ConsumeStreamResponse)(nil),     // 61: furrow.v1.ConsumeStreamResponse
+	(*ReadPayloadRequest)(nil),        // 27: furrow.v1.ReadPayloadRequest
+	(*AcknowledgeRequest)(nil),        // 28: furrow.v1.AcknowledgeRequest
+	(*ListConsumersRequest)(nil),      // 29: furrow.v1.ListConsumersRequest
+	(*DeleteConsumerRequest)(nil),     // 30: furrow.v1.DeleteConsumerRequest
+	(*PublishStreamRequest)(nil),      // 31: furrow.v1.PublishStreamRequest
+	(*ConsumeStreamRequest)(nil),      // 32: furrow.v1.ConsumeStreamRequest
+	(*DiscoverResponse)(nil),          // 33: furrow.v1.DiscoverResponse
+	(*LocateResponse)(nil),            // 34: furrow.v1.LocateResponse
+	(*BootstrapResponse)(nil),         // 35: furrow.v1.BootstrapResponse
+	(*ClusterStatus)(nil),             // 36: furrow.v1.ClusterStatus
+	(*RecoverClusterResponse)(nil),    // 37: furrow.v1.RecoverClusterResponse
+	(*ListNodesResponse)(nil),         // 38: furrow.v1.ListNodesResponse
+	(*DrainNodeResponse)(nil),         // 39: furrow.v1.DrainNodeResponse
+	(*CancelDrainResponse)(nil),       // 40: furrow.v1.CancelDrainResponse
+	(*RevokeNodeResponse)(nil),        // 41: furrow.v1.RevokeNodeResponse
+	(*RevokeTokenResponse)(nil),       // 42: furrow.v1.RevokeTokenResponse
+	(*Overview)(nil),                  // 43: furrow.v1.Overview
+	(*Pipeline)(nil),                  // 44: furrow.v1.Pipeline
+	(*ListPipelinesResponse)(nil),     // 45: furrow.v1.ListPipelinesResponse
+	(*PipelineStatus)(nil),            // 46: furrow.v1.PipelineStatus
+	(*SetPipelinePausedResponse)(nil), // 47: furrow.v1.SetPipelinePausedResponse
+	(*DeletePipelineResponse)(nil),    // 48: furrow.v1.DeletePipelineResponse
+	(*MoveTaskResponse)(nil),          // 49: furrow.v1.MoveTaskResponse
+	(*TaskLogs)(nil),                  // 50: furrow.v1.TaskLogs
+	(*PublishResponse)(nil),           // 51: furrow.v1.PublishResponse
+	(*StagePayloadResponse)(nil),      // 52: furrow.v1.StagePayloadResponse
+	(*GetProducerResponse)(nil),       // 53: furrow.v1.GetProducerResponse
+	(*ForgetProducerResponse)(nil),    // 54: furrow.v1.ForgetProducerResponse
+	(*ListProducersResponse)(nil),     // 55: furrow.v1.ListProducersResponse
+	(*DeleteProducersResponse)(nil),   // 56: furrow.v1.DeleteProducersResponse
+	(*FetchResponse)(nil),             // 57: furrow.v1.FetchResponse
+	(*ReadPayloadResponse)(nil),       // 58: furrow.v1.ReadPayloadResponse
+	(*AcknowledgeResponse)(nil),       // 59: furrow.v1.AcknowledgeResponse
+	(*ListConsumersResponse)(nil),     // 60: furrow.v1.ListConsumersResponse
+	(*DeleteConsumerResponse)(nil),    // 61: furrow.v1.DeleteConsumerResponse
+	(*PublishStreamResponse)(nil),     // 62: furrow.v1.PublishStreamResponse
+	(*ConsumeStreamResponse)(nil),     // 63: furrow.v1.ConsumeStreamResponse
 }
 var file_furrow_v1_api_proto_depIdxs = []int32{
 	0,  // 0: furrow.v1.FurrowService.Discover:input_type -> furrow.v1.DiscoverRequest
@@ -152,45 +155,47 @@ var file_furrow_v1_api_proto_depIdxs = []int32{
 	24, // 24: furrow.v1.FurrowService.ListProducers:input_type -> furrow.v1.ListProducersRequest
 	25, // 25: furrow.v1.FurrowService.DeleteProducers:input_type -> furrow.v1.DeleteProducersRequest
 	26, // 26: furrow.v1.FurrowService.Fetch:input_type -> furrow.v1.FetchRequest
-	27, // 27: furrow.v1.FurrowService.Acknowledge:input_type -> furrow.v1.AcknowledgeRequest
-	28, // 28: furrow.v1.FurrowService.ListConsumers:input_type -> furrow.v1.ListConsumersRequest
-	29, // 29: furrow.v1.FurrowService.DeleteConsumer:input_type -> furrow.v1.DeleteConsumerRequest
-	30, // 30: furrow.v1.FurrowService.PublishStream:input_type -> furrow.v1.PublishStreamRequest
-	31, // 31: furrow.v1.FurrowService.ConsumeStream:input_type -> furrow.v1.ConsumeStreamRequest
-	32, // 32: furrow.v1.FurrowService.Discover:output_type -> furrow.v1.DiscoverResponse
-	33, // 33: furrow.v1.FurrowService.Locate:output_type -> furrow.v1.LocateResponse
-	34, // 34: furrow.v1.FurrowService.Bootstrap:output_type -> furrow.v1.BootstrapResponse
-	35, // 35: furrow.v1.FurrowService.GetClusterStatus:output_type -> furrow.v1.ClusterStatus
-	36, // 36: furrow.v1.FurrowService.RecoverCluster:output_type -> furrow.v1.RecoverClusterResponse
-	37, // 37: furrow.v1.FurrowService.ListNodes:output_type -> furrow.v1.ListNodesResponse
-	38, // 38: furrow.v1.FurrowService.DrainNode:output_type -> furrow.v1.DrainNodeResponse
-	39, // 39: furrow.v1.FurrowService.CancelDrain:output_type -> furrow.v1.CancelDrainResponse
-	40, // 40: furrow.v1.FurrowService.RevokeNode:output_type -> furrow.v1.RevokeNodeResponse
-	41, // 41: furrow.v1.FurrowService.RevokeToken:output_type -> furrow.v1.RevokeTokenResponse
-	42, // 42: furrow.v1.FurrowService.GetOverview:output_type -> furrow.v1.Overview
-	43, // 43: furrow.v1.FurrowService.SubmitPipeline:output_type -> furrow.v1.Pipeline
-	43, // 44: furrow.v1.FurrowService.UpdatePipeline:output_type -> furrow.v1.Pipeline
-	43, // 45: furrow.v1.FurrowService.GetPipeline:output_type -> furrow.v1.Pipeline
-	44, // 46: furrow.v1.FurrowService.ListPipelines:output_type -> furrow.v1.ListPipelinesResponse
-	45, // 47: furrow.v1.FurrowService.GetPipelineStatus:output_type -> furrow.v1.PipelineStatus
-	46, // 48: furrow.v1.FurrowService.SetPipelinePaused:output_type -> furrow.v1.SetPipelinePausedResponse
-	47, // 49: furrow.v1.FurrowService.DeletePipeline:output_type -> furrow.v1.DeletePipelineResponse
-	48, // 50: furrow.v1.FurrowService.MoveTask:output_type -> furrow.v1.MoveTaskResponse
-	49, // 51: furrow.v1.FurrowService.GetTaskLogs:output_type -> furrow.v1.TaskLogs
-	50, // 52: furrow.v1.FurrowService.Publish:output_type -> furrow.v1.PublishResponse
-	51, // 53: furrow.v1.FurrowService.StagePayload:output_type -> furrow.v1.StagePayloadResponse
-	52, // 54: furrow.v1.FurrowService.GetProducer:output_type -> furrow.v1.GetProducerResponse
-	53, // 55: furrow.v1.FurrowService.ForgetProducer:output_type -> furrow.v1.ForgetProducerResponse
-	54, // 56: furrow.v1.FurrowService.ListProducers:output_type -> furrow.v1.ListProducersResponse
-	55, // 57: furrow.v1.FurrowService.DeleteProducers:output_type -> furrow.v1.DeleteProducersResponse
-	56, // 58: furrow.v1.FurrowService.Fetch:output_type -> furrow.v1.FetchResponse
-	57, // 59: furrow.v1.FurrowService.Acknowledge:output_type -> furrow.v1.AcknowledgeResponse
-	58, // 60: furrow.v1.FurrowService.ListConsumers:output_type -> furrow.v1.ListConsumersResponse
-	59, // 61: furrow.v1.FurrowService.DeleteConsumer:output_type -> furrow.v1.DeleteConsumerResponse
-	60, // 62: furrow.v1.FurrowService.PublishStream:output_type -> furrow.v1.PublishStreamResponse
-	61, // 63: furrow.v1.FurrowService.ConsumeStream:output_type -> furrow.v1.ConsumeStreamResponse
-	32, // [32:64] is the sub-list for method output_type
-	0,  // [0:32] is the sub-list for method input_type
+	27, // 27: furrow.v1.FurrowService.ReadPayload:input_type -> furrow.v1.ReadPayloadRequest
+	28, // 28: furrow.v1.FurrowService.Acknowledge:input_type -> furrow.v1.AcknowledgeRequest
+	29, // 29: furrow.v1.FurrowService.ListConsumers:input_type -> furrow.v1.ListConsumersRequest
+	30, // 30: furrow.v1.FurrowService.DeleteConsumer:input_type -> furrow.v1.DeleteConsumerRequest
+	31, // 31: furrow.v1.FurrowService.PublishStream:input_type -> furrow.v1.PublishStreamRequest
+	32, // 32: furrow.v1.FurrowService.ConsumeStream:input_type -> furrow.v1.ConsumeStreamRequest
+	33, // 33: furrow.v1.FurrowService.Discover:output_type -> furrow.v1.DiscoverResponse
+	34, // 34: furrow.v1.FurrowService.Locate:output_type -> furrow.v1.LocateResponse
+	35, // 35: furrow.v1.FurrowService.Bootstrap:output_type -> furrow.v1.BootstrapResponse
+	36, // 36: furrow.v1.FurrowService.GetClusterStatus:output_type -> furrow.v1.ClusterStatus
+	37, // 37: furrow.v1.FurrowService.RecoverCluster:output_type -> furrow.v1.RecoverClusterResponse
+	38, // 38: furrow.v1.FurrowService.ListNodes:output_type -> furrow.v1.ListNodesResponse
+	39, // 39: furrow.v1.FurrowService.DrainNode:output_type -> furrow.v1.DrainNodeResponse
+	40, // 40: furrow.v1.FurrowService.CancelDrain:output_type -> furrow.v1.CancelDrainResponse
+	41, // 41: furrow.v1.FurrowService.RevokeNode:output_type -> furrow.v1.RevokeNodeResponse
+	42, // 42: furrow.v1.FurrowService.RevokeToken:output_type -> furrow.v1.RevokeTokenResponse
+	43, // 43: furrow.v1.FurrowService.GetOverview:output_type -> furrow.v1.Overview
+	44, // 44: furrow.v1.FurrowService.SubmitPipeline:output_type -> furrow.v1.Pipeline
+	44, // 45: furrow.v1.FurrowService.UpdatePipeline:output_type -> furrow.v1.Pipeline
+	44, // 46: furrow.v1.FurrowService.GetPipeline:output_type -> furrow.v1.Pipeline
+	45, // 47: furrow.v1.FurrowService.ListPipelines:output_type -> furrow.v1.ListPipelinesResponse
+	46, // 48: furrow.v1.FurrowService.GetPipelineStatus:output_type -> furrow.v1.PipelineStatus
+	47, // 49: furrow.v1.FurrowService.SetPipelinePaused:output_type -> furrow.v1.SetPipelinePausedResponse
+	48, // 50: furrow.v1.FurrowService.DeletePipeline:output_type -> furrow.v1.DeletePipelineResponse
+	49, // 51: furrow.v1.FurrowService.MoveTask:output_type -> furrow.v1.MoveTaskResponse
+	50, // 52: furrow.v1.FurrowService.GetTaskLogs:output_type -> furrow.v1.TaskLogs
+	51, // 53: furrow.v1.FurrowService.Publish:output_type -> furrow.v1.PublishResponse
+	52, // 54: furrow.v1.FurrowService.StagePayload:output_type -> furrow.v1.StagePayloadResponse
+	53, // 55: furrow.v1.FurrowService.GetProducer:output_type -> furrow.v1.GetProducerResponse
+	54, // 56: furrow.v1.FurrowService.ForgetProducer:output_type -> furrow.v1.ForgetProducerResponse
+	55, // 57: furrow.v1.FurrowService.ListProducers:output_type -> furrow.v1.ListProducersResponse
+	56, // 58: furrow.v1.FurrowService.DeleteProducers:output_type -> furrow.v1.DeleteProducersResponse
+	57, // 59: furrow.v1.FurrowService.Fetch:output_type -> furrow.v1.FetchResponse
+	58, // 60: furrow.v1.FurrowService.ReadPayload:output_type -> furrow.v1.ReadPayloadResponse
+	59, // 61: furrow.v1.FurrowService.Acknowledge:output_type -> furrow.v1.AcknowledgeResponse
+	60, // 62: furrow.v1.FurrowService.ListConsumers:output_type -> furrow.v1.ListConsumersResponse
+	61, // 63: furrow.v1.FurrowService.DeleteConsumer:output_type -> furrow.v1.DeleteConsumerResponse
+	62, // 64: furrow.v1.FurrowService.PublishStream:output_type -> furrow.v1.PublishStreamResponse
+	63, // 65: furrow.v1.FurrowService.ConsumeStream:output_type -> furrow.v1.ConsumeStreamResponse
+	33, // [33:66] is the sub-list for method output_type
+	0,  // [0:33] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -92,8 +92,10 @@ type DiscoverResponse struct {
 	HasCells bool `protobuf:"varint,110,opt,name=has_cells,json=hasCells,proto3" json:"has_cells,omitempty"`
 	// The silence after which the fleet takes a node for failed, at least 400. A shorter one may be a radio fade.
 	FailureTimeoutMs uint32 `protobuf:"varint,160,opt,name=failure_timeout_ms,json=failureTimeoutMs,proto3" json:"failure_timeout_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Every node accepts staged payloads, and the content type application/furrow-raw.
+	AcceptsRanges bool `protobuf:"varint,240,opt,name=accepts_ranges,json=acceptsRanges,proto3" json:"accepts_ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiscoverResponse) Reset() {
@@ -180,6 +182,13 @@ func (x *DiscoverResponse) GetFailureTimeoutMs() uint32 {
 		return x.FailureTimeoutMs
 	}
 	return 0
+}
+
+func (x *DiscoverResponse) GetAcceptsRanges() bool {
+	if x != nil {
+		return x.AcceptsRanges
+	}
+	return false
 }
 
 type BootstrapRequest struct {
@@ -1319,7 +1328,7 @@ const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\x1bfurrow/v1/cluster_api.proto\x12\tfurrow.v1\x1a\x1afurrow/v1/health_api.proto\x1a\x1cfurrow/v1/pipeline_api.proto\x1a\x19furrow/v1/radio_api.proto\x1a\x19furrow/v1/spool_api.proto\"_\n" +
 	"\x0fDiscoverRequest\x12#\n" +
 	"\raddress_count\x18\x01 \x01(\rR\faddressCount\x12'\n" +
-	"\x0frevocation_hash\x18\x02 \x01(\x06R\x0erevocationHash\"\xa4\x02\n" +
+	"\x0frevocation_hash\x18\x02 \x01(\x06R\x0erevocationHash\"\xcc\x02\n" +
 	"\x10DiscoverResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1f\n" +
 	"\vis_detached\x18\x02 \x01(\bR\n" +
@@ -1329,7 +1338,8 @@ const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\x0frevocation_hash\x18\x05 \x01(\x06R\x0erevocationHash\x12#\n" +
 	"\rrequest_epoch\x18\x06 \x01(\x04R\frequestEpoch\x12\x1b\n" +
 	"\thas_cells\x18n \x01(\bR\bhasCells\x12-\n" +
-	"\x12failure_timeout_ms\x18\xa0\x01 \x01(\rR\x10failureTimeoutMs\"\x12\n" +
+	"\x12failure_timeout_ms\x18\xa0\x01 \x01(\rR\x10failureTimeoutMs\x12&\n" +
+	"\x0eaccepts_ranges\x18\xf0\x01 \x01(\bR\racceptsRanges\"\x12\n" +
 	"\x10BootstrapRequest\"\x13\n" +
 	"\x11BootstrapResponse\"8\n" +
 	"\x17GetClusterStatusRequest\x12\x1d\n" +

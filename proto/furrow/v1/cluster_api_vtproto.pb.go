@@ -93,6 +93,18 @@ func (m *DiscoverResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsRanges {
+		i--
+		if m.AcceptsRanges {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.FailureTimeoutMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailureTimeoutMs))
 		i--
@@ -1283,6 +1295,9 @@ func (m *DiscoverResponse) SizeVT() (n int) {
 	if m.FailureTimeoutMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailureTimeoutMs))
 	}
+	if m.AcceptsRanges {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2010,6 +2025,26 @@ func (m *DiscoverResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsRanges", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsRanges = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -174,7 +174,7 @@ type PayloadRange struct {
 	Sequence uint64         `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Payload  *StagedPayload `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
 	Offset   uint32         `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
-	// At most 256 KiB.
+	// At most 4 MiB, and 256 KiB in PublishStream.
 	Data          []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1142,6 +1142,8 @@ type FetchRequest struct {
 	PipelineId uint64 `protobuf:"varint,7,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
 	// Those of the previous response. The request then fails with CONFLICT instead of recreating a deleted cursor.
 	CursorIndexes map[string]uint64 `protobuf:"bytes,8,rep,name=cursor_indexes,json=cursorIndexes,proto3" json:"cursor_indexes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// A result above 4 MiB may then have only the start of its payload, and payload_bytes. ReadPayload has the rest.
+	AcceptsRanges bool `protobuf:"varint,240,opt,name=accepts_ranges,json=acceptsRanges,proto3" json:"accepts_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1232,6 +1234,177 @@ func (x *FetchRequest) GetCursorIndexes() map[string]uint64 {
 	return nil
 }
 
+func (x *FetchRequest) GetAcceptsRanges() bool {
+	if x != nil {
+		return x.AcceptsRanges
+	}
+	return false
+}
+
+type ReadPayloadRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These four are as in FetchRequest.
+	Pipeline    string `protobuf:"bytes,1,opt,name=pipeline,proto3" json:"pipeline,omitempty"`
+	PipelineId  uint64 `protobuf:"varint,2,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
+	Consumer    string `protobuf:"bytes,3,opt,name=consumer,proto3" json:"consumer,omitempty"`
+	DeadLetters bool   `protobuf:"varint,4,opt,name=dead_letters,json=deadLetters,proto3" json:"dead_letters,omitempty"`
+	// These four are those of the Result. The call fails with CONFLICT if the consumer has acknowledged that.
+	Stage    string `protobuf:"bytes,5,opt,name=stage,proto3" json:"stage,omitempty"`
+	ResultId string `protobuf:"bytes,6,opt,name=result_id,json=resultId,proto3" json:"result_id,omitempty"`
+	Sequence uint64 `protobuf:"varint,7,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Epoch    uint64 `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The element of FetchResponse.cursor_indexes for result_id.
+	CursorIndex   uint64 `protobuf:"varint,9,opt,name=cursor_index,json=cursorIndex,proto3" json:"cursor_index,omitempty"`
+	Offset        uint32 `protobuf:"varint,10,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadPayloadRequest) Reset() {
+	*x = ReadPayloadRequest{}
+	mi := &file_furrow_v1_message_api_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadPayloadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadPayloadRequest) ProtoMessage() {}
+
+func (x *ReadPayloadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_v1_message_api_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadPayloadRequest.ProtoReflect.Descriptor instead.
+func (*ReadPayloadRequest) Descriptor() ([]byte, []int) {
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ReadPayloadRequest) GetPipeline() string {
+	if x != nil {
+		return x.Pipeline
+	}
+	return ""
+}
+
+func (x *ReadPayloadRequest) GetPipelineId() uint64 {
+	if x != nil {
+		return x.PipelineId
+	}
+	return 0
+}
+
+func (x *ReadPayloadRequest) GetConsumer() string {
+	if x != nil {
+		return x.Consumer
+	}
+	return ""
+}
+
+func (x *ReadPayloadRequest) GetDeadLetters() bool {
+	if x != nil {
+		return x.DeadLetters
+	}
+	return false
+}
+
+func (x *ReadPayloadRequest) GetStage() string {
+	if x != nil {
+		return x.Stage
+	}
+	return ""
+}
+
+func (x *ReadPayloadRequest) GetResultId() string {
+	if x != nil {
+		return x.ResultId
+	}
+	return ""
+}
+
+func (x *ReadPayloadRequest) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *ReadPayloadRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ReadPayloadRequest) GetCursorIndex() uint64 {
+	if x != nil {
+		return x.CursorIndex
+	}
+	return 0
+}
+
+func (x *ReadPayloadRequest) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+type ReadPayloadResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It continues the previous response, or starts at offset.
+	Data          []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadPayloadResponse) Reset() {
+	*x = ReadPayloadResponse{}
+	mi := &file_furrow_v1_message_api_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadPayloadResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadPayloadResponse) ProtoMessage() {}
+
+func (x *ReadPayloadResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_v1_message_api_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadPayloadResponse.ProtoReflect.Descriptor instead.
+func (*ReadPayloadResponse) Descriptor() ([]byte, []int) {
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ReadPayloadResponse) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 type FetchResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Results []*Result              `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
@@ -1250,7 +1423,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[15]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1435,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[15]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1448,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{15}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FetchResponse) GetResults() []*Result {
@@ -1333,7 +1506,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[16]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1518,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[16]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1531,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{16}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Cursor) GetStage() string {
@@ -1417,7 +1590,7 @@ type AcknowledgeRequest struct {
 
 func (x *AcknowledgeRequest) Reset() {
 	*x = AcknowledgeRequest{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[17]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1602,7 @@ func (x *AcknowledgeRequest) String() string {
 func (*AcknowledgeRequest) ProtoMessage() {}
 
 func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[17]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1615,7 @@ func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRequest.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRequest) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{17}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AcknowledgeRequest) GetPipeline() string {
@@ -1488,7 +1661,7 @@ type AcknowledgeResponse struct {
 
 func (x *AcknowledgeResponse) Reset() {
 	*x = AcknowledgeResponse{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[18]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1673,7 @@ func (x *AcknowledgeResponse) String() string {
 func (*AcknowledgeResponse) ProtoMessage() {}
 
 func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[18]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1686,7 @@ func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeResponse.ProtoReflect.Descriptor instead.
 func (*AcknowledgeResponse) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{18}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{20}
 }
 
 type DeleteConsumerRequest struct {
@@ -1533,7 +1706,7 @@ type DeleteConsumerRequest struct {
 
 func (x *DeleteConsumerRequest) Reset() {
 	*x = DeleteConsumerRequest{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[19]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1718,7 @@ func (x *DeleteConsumerRequest) String() string {
 func (*DeleteConsumerRequest) ProtoMessage() {}
 
 func (x *DeleteConsumerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[19]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1731,7 @@ func (x *DeleteConsumerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteConsumerRequest.ProtoReflect.Descriptor instead.
 func (*DeleteConsumerRequest) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{19}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DeleteConsumerRequest) GetPipeline() string {
@@ -1613,7 +1786,7 @@ type DeleteConsumerResponse struct {
 
 func (x *DeleteConsumerResponse) Reset() {
 	*x = DeleteConsumerResponse{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[20]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1798,7 @@ func (x *DeleteConsumerResponse) String() string {
 func (*DeleteConsumerResponse) ProtoMessage() {}
 
 func (x *DeleteConsumerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[20]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1811,7 @@ func (x *DeleteConsumerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteConsumerResponse.ProtoReflect.Descriptor instead.
 func (*DeleteConsumerResponse) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{20}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DeleteConsumerResponse) GetScope() *DeletionScope {
@@ -1662,7 +1835,7 @@ type DeletionScope struct {
 
 func (x *DeletionScope) Reset() {
 	*x = DeletionScope{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[21]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1847,7 @@ func (x *DeletionScope) String() string {
 func (*DeletionScope) ProtoMessage() {}
 
 func (x *DeletionScope) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[21]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1860,7 @@ func (x *DeletionScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletionScope.ProtoReflect.Descriptor instead.
 func (*DeletionScope) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{21}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DeletionScope) GetLogIndexes() map[uint64]uint64 {
@@ -1727,7 +1900,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[22]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1912,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[22]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1925,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{22}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Route) GetPreferredAddress() string {
@@ -1820,7 +1993,7 @@ type TaskReference struct {
 
 func (x *TaskReference) Reset() {
 	*x = TaskReference{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[23]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +2005,7 @@ func (x *TaskReference) String() string {
 func (*TaskReference) ProtoMessage() {}
 
 func (x *TaskReference) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[23]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +2018,7 @@ func (x *TaskReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskReference.ProtoReflect.Descriptor instead.
 func (*TaskReference) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{23}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TaskReference) GetPipelineId() uint64 {
@@ -1906,7 +2079,7 @@ type PublishStreamRequest struct {
 
 func (x *PublishStreamRequest) Reset() {
 	*x = PublishStreamRequest{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[24]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +2091,7 @@ func (x *PublishStreamRequest) String() string {
 func (*PublishStreamRequest) ProtoMessage() {}
 
 func (x *PublishStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[24]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2104,7 @@ func (x *PublishStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishStreamRequest.ProtoReflect.Descriptor instead.
 func (*PublishStreamRequest) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{24}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PublishStreamRequest) GetTask() *TaskReference {
@@ -2008,7 +2181,7 @@ type PublishStreamResponse struct {
 
 func (x *PublishStreamResponse) Reset() {
 	*x = PublishStreamResponse{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[25]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2193,7 @@ func (x *PublishStreamResponse) String() string {
 func (*PublishStreamResponse) ProtoMessage() {}
 
 func (x *PublishStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[25]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2206,7 @@ func (x *PublishStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishStreamResponse.ProtoReflect.Descriptor instead.
 func (*PublishStreamResponse) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{25}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PublishStreamResponse) GetRoute() *Route {
@@ -2105,7 +2278,7 @@ type ConsumeStreamRequest struct {
 
 func (x *ConsumeStreamRequest) Reset() {
 	*x = ConsumeStreamRequest{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[26]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2290,7 @@ func (x *ConsumeStreamRequest) String() string {
 func (*ConsumeStreamRequest) ProtoMessage() {}
 
 func (x *ConsumeStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[26]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2303,7 @@ func (x *ConsumeStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumeStreamRequest.ProtoReflect.Descriptor instead.
 func (*ConsumeStreamRequest) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{26}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ConsumeStreamRequest) GetTask() *TaskReference {
@@ -2256,7 +2429,7 @@ type ConsumeStreamResponse struct {
 
 func (x *ConsumeStreamResponse) Reset() {
 	*x = ConsumeStreamResponse{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[27]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2441,7 @@ func (x *ConsumeStreamResponse) String() string {
 func (*ConsumeStreamResponse) ProtoMessage() {}
 
 func (x *ConsumeStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[27]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2454,7 @@ func (x *ConsumeStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumeStreamResponse.ProtoReflect.Descriptor instead.
 func (*ConsumeStreamResponse) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{27}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ConsumeStreamResponse) GetRoute() *Route {
@@ -2466,7 +2639,7 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\vgroup_index\x18\x06 \x01(\rH\x00R\n" +
 	"groupIndex\x88\x01\x01B\x0e\n" +
 	"\f_group_index\"\x18\n" +
-	"\x16ForgetProducerResponse\"\xeb\x02\n" +
+	"\x16ForgetProducerResponse\"\x93\x03\n" +
 	"\fFetchRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x1a\n" +
 	"\bconsumer\x18\x02 \x01(\tR\bconsumer\x12\x14\n" +
@@ -2476,10 +2649,26 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x12\x1f\n" +
 	"\vpipeline_id\x18\a \x01(\x04R\n" +
 	"pipelineId\x12Q\n" +
-	"\x0ecursor_indexes\x18\b \x03(\v2*.furrow.v1.FetchRequest.CursorIndexesEntryR\rcursorIndexes\x1a@\n" +
+	"\x0ecursor_indexes\x18\b \x03(\v2*.furrow.v1.FetchRequest.CursorIndexesEntryR\rcursorIndexes\x12&\n" +
+	"\x0eaccepts_ranges\x18\xf0\x01 \x01(\bR\racceptsRanges\x1a@\n" +
 	"\x12CursorIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb5\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb0\x02\n" +
+	"\x12ReadPayloadRequest\x12\x1a\n" +
+	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x1f\n" +
+	"\vpipeline_id\x18\x02 \x01(\x04R\n" +
+	"pipelineId\x12\x1a\n" +
+	"\bconsumer\x18\x03 \x01(\tR\bconsumer\x12!\n" +
+	"\fdead_letters\x18\x04 \x01(\bR\vdeadLetters\x12\x14\n" +
+	"\x05stage\x18\x05 \x01(\tR\x05stage\x12\x1b\n" +
+	"\tresult_id\x18\x06 \x01(\tR\bresultId\x12\x1a\n" +
+	"\bsequence\x18\a \x01(\x04R\bsequence\x12\x14\n" +
+	"\x05epoch\x18\b \x01(\x04R\x05epoch\x12!\n" +
+	"\fcursor_index\x18\t \x01(\x04R\vcursorIndex\x12\x16\n" +
+	"\x06offset\x18\n" +
+	" \x01(\rR\x06offset\")\n" +
+	"\x13ReadPayloadResponse\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xb5\x03\n" +
 	"\rFetchResponse\x12+\n" +
 	"\aresults\x18\x01 \x03(\v2\x11.furrow.v1.ResultR\aresults\x12+\n" +
 	"\acursors\x18\x02 \x03(\v2\x11.furrow.v1.CursorR\acursors\x12!\n" +
@@ -2598,7 +2787,7 @@ func file_furrow_v1_message_api_proto_rawDescGZIP() []byte {
 	return file_furrow_v1_message_api_proto_rawDescData
 }
 
-var file_furrow_v1_message_api_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_furrow_v1_message_api_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_furrow_v1_message_api_proto_goTypes = []any{
 	(*Message)(nil),                // 0: furrow.v1.Message
 	(*StagedPayload)(nil),          // 1: furrow.v1.StagedPayload
@@ -2615,58 +2804,60 @@ var file_furrow_v1_message_api_proto_goTypes = []any{
 	(*ForgetProducerRequest)(nil),  // 12: furrow.v1.ForgetProducerRequest
 	(*ForgetProducerResponse)(nil), // 13: furrow.v1.ForgetProducerResponse
 	(*FetchRequest)(nil),           // 14: furrow.v1.FetchRequest
-	(*FetchResponse)(nil),          // 15: furrow.v1.FetchResponse
-	(*Cursor)(nil),                 // 16: furrow.v1.Cursor
-	(*AcknowledgeRequest)(nil),     // 17: furrow.v1.AcknowledgeRequest
-	(*AcknowledgeResponse)(nil),    // 18: furrow.v1.AcknowledgeResponse
-	(*DeleteConsumerRequest)(nil),  // 19: furrow.v1.DeleteConsumerRequest
-	(*DeleteConsumerResponse)(nil), // 20: furrow.v1.DeleteConsumerResponse
-	(*DeletionScope)(nil),          // 21: furrow.v1.DeletionScope
-	(*Route)(nil),                  // 22: furrow.v1.Route
-	(*TaskReference)(nil),          // 23: furrow.v1.TaskReference
-	(*PublishStreamRequest)(nil),   // 24: furrow.v1.PublishStreamRequest
-	(*PublishStreamResponse)(nil),  // 25: furrow.v1.PublishStreamResponse
-	(*ConsumeStreamRequest)(nil),   // 26: furrow.v1.ConsumeStreamRequest
-	(*ConsumeStreamResponse)(nil),  // 27: furrow.v1.ConsumeStreamResponse
-	nil,                            // 28: furrow.v1.Message.HeadersEntry
-	nil,                            // 29: furrow.v1.Result.HeadersEntry
-	nil,                            // 30: furrow.v1.FetchRequest.CursorIndexesEntry
-	nil,                            // 31: furrow.v1.FetchResponse.CursorIndexesEntry
-	nil,                            // 32: furrow.v1.FetchResponse.MissedCountsEntry
-	nil,                            // 33: furrow.v1.DeletionScope.LogIndexesEntry
-	(ConsumerScope)(0),             // 34: furrow.v1.ConsumerScope
-	(*PipelineLayout)(nil),         // 35: furrow.v1.PipelineLayout
+	(*ReadPayloadRequest)(nil),     // 15: furrow.v1.ReadPayloadRequest
+	(*ReadPayloadResponse)(nil),    // 16: furrow.v1.ReadPayloadResponse
+	(*FetchResponse)(nil),          // 17: furrow.v1.FetchResponse
+	(*Cursor)(nil),                 // 18: furrow.v1.Cursor
+	(*AcknowledgeRequest)(nil),     // 19: furrow.v1.AcknowledgeRequest
+	(*AcknowledgeResponse)(nil),    // 20: furrow.v1.AcknowledgeResponse
+	(*DeleteConsumerRequest)(nil),  // 21: furrow.v1.DeleteConsumerRequest
+	(*DeleteConsumerResponse)(nil), // 22: furrow.v1.DeleteConsumerResponse
+	(*DeletionScope)(nil),          // 23: furrow.v1.DeletionScope
+	(*Route)(nil),                  // 24: furrow.v1.Route
+	(*TaskReference)(nil),          // 25: furrow.v1.TaskReference
+	(*PublishStreamRequest)(nil),   // 26: furrow.v1.PublishStreamRequest
+	(*PublishStreamResponse)(nil),  // 27: furrow.v1.PublishStreamResponse
+	(*ConsumeStreamRequest)(nil),   // 28: furrow.v1.ConsumeStreamRequest
+	(*ConsumeStreamResponse)(nil),  // 29: furrow.v1.ConsumeStreamResponse
+	nil,                            // 30: furrow.v1.Message.HeadersEntry
+	nil,                            // 31: furrow.v1.Result.HeadersEntry
+	nil,                            // 32: furrow.v1.FetchRequest.CursorIndexesEntry
+	nil,                            // 33: furrow.v1.FetchResponse.CursorIndexesEntry
+	nil,                            // 34: furrow.v1.FetchResponse.MissedCountsEntry
+	nil,                            // 35: furrow.v1.DeletionScope.LogIndexesEntry
+	(ConsumerScope)(0),             // 36: furrow.v1.ConsumerScope
+	(*PipelineLayout)(nil),         // 37: furrow.v1.PipelineLayout
 }
 var file_furrow_v1_message_api_proto_depIdxs = []int32{
 	1,  // 0: furrow.v1.Message.staged:type_name -> furrow.v1.StagedPayload
-	28, // 1: furrow.v1.Message.headers:type_name -> furrow.v1.Message.HeadersEntry
+	30, // 1: furrow.v1.Message.headers:type_name -> furrow.v1.Message.HeadersEntry
 	1,  // 2: furrow.v1.PayloadRange.payload:type_name -> furrow.v1.StagedPayload
 	2,  // 3: furrow.v1.StagePayloadRequest.range:type_name -> furrow.v1.PayloadRange
-	29, // 4: furrow.v1.Result.headers:type_name -> furrow.v1.Result.HeadersEntry
+	31, // 4: furrow.v1.Result.headers:type_name -> furrow.v1.Result.HeadersEntry
 	0,  // 5: furrow.v1.PublishRequest.messages:type_name -> furrow.v1.Message
 	11, // 6: furrow.v1.PublishResponse.position:type_name -> furrow.v1.ProducerPosition
 	11, // 7: furrow.v1.GetProducerResponse.positions:type_name -> furrow.v1.ProducerPosition
 	10, // 8: furrow.v1.GetProducerResponse.runs:type_name -> furrow.v1.ProducerRun
-	30, // 9: furrow.v1.FetchRequest.cursor_indexes:type_name -> furrow.v1.FetchRequest.CursorIndexesEntry
+	32, // 9: furrow.v1.FetchRequest.cursor_indexes:type_name -> furrow.v1.FetchRequest.CursorIndexesEntry
 	5,  // 10: furrow.v1.FetchResponse.results:type_name -> furrow.v1.Result
-	16, // 11: furrow.v1.FetchResponse.cursors:type_name -> furrow.v1.Cursor
-	31, // 12: furrow.v1.FetchResponse.cursor_indexes:type_name -> furrow.v1.FetchResponse.CursorIndexesEntry
-	32, // 13: furrow.v1.FetchResponse.missed_counts:type_name -> furrow.v1.FetchResponse.MissedCountsEntry
-	16, // 14: furrow.v1.AcknowledgeRequest.cursors:type_name -> furrow.v1.Cursor
-	21, // 15: furrow.v1.DeleteConsumerRequest.scope:type_name -> furrow.v1.DeletionScope
-	21, // 16: furrow.v1.DeleteConsumerResponse.scope:type_name -> furrow.v1.DeletionScope
-	33, // 17: furrow.v1.DeletionScope.log_indexes:type_name -> furrow.v1.DeletionScope.LogIndexesEntry
-	23, // 18: furrow.v1.PublishStreamRequest.task:type_name -> furrow.v1.TaskReference
+	18, // 11: furrow.v1.FetchResponse.cursors:type_name -> furrow.v1.Cursor
+	33, // 12: furrow.v1.FetchResponse.cursor_indexes:type_name -> furrow.v1.FetchResponse.CursorIndexesEntry
+	34, // 13: furrow.v1.FetchResponse.missed_counts:type_name -> furrow.v1.FetchResponse.MissedCountsEntry
+	18, // 14: furrow.v1.AcknowledgeRequest.cursors:type_name -> furrow.v1.Cursor
+	23, // 15: furrow.v1.DeleteConsumerRequest.scope:type_name -> furrow.v1.DeletionScope
+	23, // 16: furrow.v1.DeleteConsumerResponse.scope:type_name -> furrow.v1.DeletionScope
+	35, // 17: furrow.v1.DeletionScope.log_indexes:type_name -> furrow.v1.DeletionScope.LogIndexesEntry
+	25, // 18: furrow.v1.PublishStreamRequest.task:type_name -> furrow.v1.TaskReference
 	11, // 19: furrow.v1.PublishStreamRequest.previous:type_name -> furrow.v1.ProducerPosition
 	0,  // 20: furrow.v1.PublishStreamRequest.messages:type_name -> furrow.v1.Message
 	2,  // 21: furrow.v1.PublishStreamRequest.range:type_name -> furrow.v1.PayloadRange
-	22, // 22: furrow.v1.PublishStreamResponse.route:type_name -> furrow.v1.Route
+	24, // 22: furrow.v1.PublishStreamResponse.route:type_name -> furrow.v1.Route
 	11, // 23: furrow.v1.PublishStreamResponse.stored:type_name -> furrow.v1.ProducerPosition
-	23, // 24: furrow.v1.ConsumeStreamRequest.task:type_name -> furrow.v1.TaskReference
-	34, // 25: furrow.v1.ConsumeStreamRequest.scope:type_name -> furrow.v1.ConsumerScope
-	22, // 26: furrow.v1.ConsumeStreamResponse.route:type_name -> furrow.v1.Route
+	25, // 24: furrow.v1.ConsumeStreamRequest.task:type_name -> furrow.v1.TaskReference
+	36, // 25: furrow.v1.ConsumeStreamRequest.scope:type_name -> furrow.v1.ConsumerScope
+	24, // 26: furrow.v1.ConsumeStreamResponse.route:type_name -> furrow.v1.Route
 	5,  // 27: furrow.v1.ConsumeStreamResponse.results:type_name -> furrow.v1.Result
-	35, // 28: furrow.v1.ConsumeStreamResponse.layout:type_name -> furrow.v1.PipelineLayout
+	37, // 28: furrow.v1.ConsumeStreamResponse.layout:type_name -> furrow.v1.PipelineLayout
 	29, // [29:29] is the sub-list for method output_type
 	29, // [29:29] is the sub-list for method input_type
 	29, // [29:29] is the sub-list for extension type_name
@@ -2688,15 +2879,15 @@ func file_furrow_v1_message_api_proto_init() {
 	file_furrow_v1_message_api_proto_msgTypes[8].OneofWrappers = []any{}
 	file_furrow_v1_message_api_proto_msgTypes[9].OneofWrappers = []any{}
 	file_furrow_v1_message_api_proto_msgTypes[12].OneofWrappers = []any{}
-	file_furrow_v1_message_api_proto_msgTypes[23].OneofWrappers = []any{}
-	file_furrow_v1_message_api_proto_msgTypes[26].OneofWrappers = []any{}
+	file_furrow_v1_message_api_proto_msgTypes[25].OneofWrappers = []any{}
+	file_furrow_v1_message_api_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_v1_message_api_proto_rawDesc), len(file_furrow_v1_message_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

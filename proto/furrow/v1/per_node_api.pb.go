@@ -387,7 +387,11 @@ type FetchLocalRequest struct {
 	// The default is 100, and the limit 10,000.
 	MaxCount uint32 `protobuf:"varint,3,opt,name=max_count,json=maxCount,proto3" json:"max_count,omitempty"`
 	// How long to wait for a first result, up to a minute.
-	WaitMs        uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	WaitMs uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// A large result may then be the only one of its response, with payload_bytes and the range at payload_offset. Repeat the
+	// request with the next offset, and compare the ids.
+	AcceptsRanges bool   `protobuf:"varint,5,opt,name=accepts_ranges,json=acceptsRanges,proto3" json:"accepts_ranges,omitempty"`
+	PayloadOffset uint32 `protobuf:"varint,6,opt,name=payload_offset,json=payloadOffset,proto3" json:"payload_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,6 +450,20 @@ func (x *FetchLocalRequest) GetMaxCount() uint32 {
 func (x *FetchLocalRequest) GetWaitMs() uint32 {
 	if x != nil {
 		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *FetchLocalRequest) GetAcceptsRanges() bool {
+	if x != nil {
+		return x.AcceptsRanges
+	}
+	return false
+}
+
+func (x *FetchLocalRequest) GetPayloadOffset() uint32 {
+	if x != nil {
+		return x.PayloadOffset
 	}
 	return 0
 }
@@ -523,8 +541,10 @@ type LocalResult struct {
 	IsProvisional   bool              `protobuf:"varint,4,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
 	EventTimeUnixNs *int64            `protobuf:"varint,6,opt,name=event_time_unix_ns,json=eventTimeUnixNs,proto3,oneof" json:"event_time_unix_ns,omitempty"`
 	Headers         map[string]string `protobuf:"bytes,7,rep,name=headers,proto3" json:"headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If not zero, the size of the whole payload.
+	PayloadBytes  uint32 `protobuf:"varint,8,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LocalResult) Reset() {
@@ -604,6 +624,13 @@ func (x *LocalResult) GetHeaders() map[string]string {
 		return x.Headers
 	}
 	return nil
+}
+
+func (x *LocalResult) GetPayloadBytes() uint32 {
+	if x != nil {
+		return x.PayloadBytes
+	}
+	return 0
 }
 
 type AcknowledgeLocalRequest struct {
@@ -821,17 +848,19 @@ const file_furrow_v1_per_node_api_proto_rawDesc = "" +
 	"pipelineId\x12\x14\n" +
 	"\x05stage\x18\x03 \x01(\tR\x05stage\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12!\n" +
-	"\fdead_letters\x18\x05 \x01(\bR\vdeadLetters\"\x9a\x01\n" +
+	"\fdead_letters\x18\x05 \x01(\bR\vdeadLetters\"\xe8\x01\n" +
 	"\x11FetchLocalRequest\x124\n" +
 	"\bconsumer\x18\x01 \x01(\v2\x18.furrow.v1.LocalConsumerR\bconsumer\x12\x19\n" +
 	"\bafter_id\x18\x02 \x01(\tR\aafterId\x12\x1b\n" +
 	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"}\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12%\n" +
+	"\x0eaccepts_ranges\x18\x05 \x01(\bR\racceptsRanges\x12%\n" +
+	"\x0epayload_offset\x18\x06 \x01(\rR\rpayloadOffset\"}\n" +
 	"\x12FetchLocalResponse\x120\n" +
 	"\aresults\x18\x01 \x03(\v2\x16.furrow.v1.LocalResultR\aresults\x12\x1f\n" +
 	"\vpipeline_id\x18\x02 \x01(\x04R\n" +
 	"pipelineId\x12\x14\n" +
-	"\x05stage\x18\x03 \x01(\tR\x05stage\"\xd3\x02\n" +
+	"\x05stage\x18\x03 \x01(\tR\x05stage\"\xf8\x02\n" +
 	"\vLocalResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1d\n" +
@@ -840,7 +869,8 @@ const file_furrow_v1_per_node_api_proto_rawDesc = "" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12%\n" +
 	"\x0eis_provisional\x18\x04 \x01(\bR\risProvisional\x120\n" +
 	"\x12event_time_unix_ns\x18\x06 \x01(\x03H\x00R\x0feventTimeUnixNs\x88\x01\x01\x12=\n" +
-	"\aheaders\x18\a \x03(\v2#.furrow.v1.LocalResult.HeadersEntryR\aheaders\x1a:\n" +
+	"\aheaders\x18\a \x03(\v2#.furrow.v1.LocalResult.HeadersEntryR\aheaders\x12#\n" +
+	"\rpayload_bytes\x18\b \x01(\rR\fpayloadBytes\x1a:\n" +
 	"\fHeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x15\n" +

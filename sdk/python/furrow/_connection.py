@@ -2,7 +2,6 @@
 
 import copy
 import http.client
-import json
 import math
 import queue
 import random
@@ -17,7 +16,9 @@ from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from typing import Any, cast
 
+from furrow._error import FurrowError
 from furrow._revocations import RevocationList
+from furrow._wire import RAW_CODEC, encode_request, read_response
 
 _SERVER_NAME = "furrow.internal"
 RETRYABLE_CODES = {
@@ -47,14 +48,6 @@ _DETACHED_SECONDS_PER_BYTE = 8e-6
 _SEARCH_ADDRESS_COUNT = 16
 
 
-class FurrowError(Exception):
-    """An error with a stable code, such as NOT_FOUND."""
-
-    def __init__(self, code: str, message: str) -> None:
-        super().__init__(f"{code}: {message}")
-        self.code, self.message = code, message
-
-
 class _SlowResponseError(Exception):
     """A node that answers probes has not answered a request."""
 
@@ -76,7 +69,7 @@ class Connection:
         token = "".join(token.split())  # A pasted token may be padded or wrapped.
         if not (token.isascii() and token.isprintable()):
             raise ValueError("token has a character that is not printable ASCII")
-        self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        self._headers = {"Authorization": f"Bearer {token}"}
         self._timeout_seconds = timeout_seconds
         self._use_discovery = use_discovery
         self._tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
@@ -86,6 +79,7 @@ class Connection:
         self._revocations = RevocationList(revoked_nodes_path)
         self._next_discovery_time = 0.0
         self._failure_timeout_seconds = _MIN_FAILURE_TIMEOUT_SECONDS
+        self.accepts_ranges = False
 
     def close(self) -> None:
         if self._http is not None:
@@ -109,6 +103,7 @@ class Connection:
         timeout_seconds: float | None = None,
         extra_seconds: float = 0,
         update_request: Callable[[], None] | None = None,
+        read_stream: Callable[[http.client.HTTPConnection], None] | None = None,
     ) -> Any:
         """Repeat request, on other nodes if necessary, until it has a final answer or the timeout has passed."""
         deadline = time.monotonic() + (timeout_seconds or self._timeout_seconds) + extra_seconds
@@ -116,7 +111,6 @@ class Connection:
         timeout_counts: Counter[str] = Counter()
         slow_addresses: set[str] = set()
         unanswered_count = 0
-        body = b""
         while True:
             address, rotation_count, should_search = self._addresses[0], 1, False
             silence_timeout = self._get_silence_timeout() * _TIMEOUT_GROWTH_FACTOR ** timeout_counts[address]
@@ -124,8 +118,9 @@ class Connection:
                 connection = self._connect(_limit_timeout(silence_timeout, deadline))
                 if update_request:
                     update_request()
-                body = json.dumps(request).encode() if update_request or not body else body
-                self._write_request(connection, procedure, body, deadline)
+                codec = RAW_CODEC if self.accepts_ranges or read_stream else "json"
+                body = encode_request(request, codec, bool(read_stream))
+                self._write_request(connection, procedure, f"connect+{codec}" if read_stream else codec, body, deadline)
                 response_deadline = time.monotonic() + response_timeout + len(body) * _REPLICATION_SECONDS_PER_BYTE
                 # A detached node leaves most of the call's time to the others.
                 detached_seconds = min(len(body) * _DETACHED_SECONDS_PER_BYTE, (deadline - time.monotonic()) / 4)
@@ -135,7 +130,7 @@ class Connection:
                 self._wait_for_response(
                     connection, silence_timeout, min(deadline, response_deadline), detached_deadline, needs_quorum
                 )
-                return _read_response(connection)
+                return (read_stream or read_response)(connection)
             except _SlowResponseError:
                 last_error = FurrowError("UNAVAILABLE", f"node at {address} did not answer {procedure} in time")
                 response_timeout *= _TIMEOUT_GROWTH_FACTOR
@@ -321,6 +316,7 @@ class Connection:
         request = {"addressCount": _MAX_ADDRESS_COUNT if self._use_discovery else 0}
         response = self._send_request(connection, "Discover", request)
         self._next_discovery_time = time.monotonic() + _DISCOVERY_INTERVAL_SECONDS
+        self.accepts_ranges = response.get("acceptsRanges", False)
         if not response.get("isDetached"):
             announced_seconds = response.get("failureTimeoutMs", 0) / 1000
             self._failure_timeout_seconds = max(_MIN_FAILURE_TIMEOUT_SECONDS, announced_seconds)
@@ -330,14 +326,15 @@ class Connection:
         self._revocations.verify_peer(self._peer_certificate)
 
     def _send_request(self, connection: http.client.HTTPConnection, procedure: str, request: dict[str, Any]) -> Any:
-        self._write_request(connection, procedure, json.dumps(request).encode(), math.inf)
-        return _read_response(connection)
+        self._write_request(connection, procedure, "json", encode_request(request, "json"), math.inf)
+        return read_response(connection)
 
     def _write_request(
-        self, connection: http.client.HTTPConnection, procedure: str, body: bytes, deadline: float
+        self, connection: http.client.HTTPConnection, procedure: str, subtype: str, body: bytes, deadline: float
     ) -> None:
         path = f"/furrow.v1.{procedure}" if "/" in procedure else f"/furrow.v1.FurrowService/{procedure}"
-        connection.request("POST", path, body[:_WRITE_BYTES], {**self._headers, "Content-Length": str(len(body))})
+        headers = {**self._headers, "Content-Type": f"application/{subtype}", "Content-Length": str(len(body))}
+        connection.request("POST", path, body[:_WRITE_BYTES], headers)
         for offset in range(_WRITE_BYTES, len(body), _WRITE_BYTES):
             if time.monotonic() > deadline:
                 raise TimeoutError(f"timeout_seconds passed after {offset} of the request's {len(body)} bytes")
@@ -353,15 +350,3 @@ def _check_local_address(request_socket: socket.socket, probe_socket: socket.soc
 
 def _limit_timeout(timeout_seconds: float, deadline: float) -> float:
     return min(timeout_seconds, max(0.1, deadline - time.monotonic()))
-
-
-def _read_response(connection: http.client.HTTPConnection) -> Any:
-    response = connection.getresponse()
-    body = response.read()
-    if response.status == http.HTTPStatus.OK:
-        return json.loads(body)
-    if code := response.getheader("Furrow-Error-Code"):
-        raise FurrowError(code, json.loads(body)["message"].removeprefix(f"{code}: "))
-    # Connect refuses these requests before they reach a handler.
-    code = {400: "INVALID_ARGUMENT", 404: "INVALID_ARGUMENT", 429: "TOO_LARGE"}.get(response.status, "UNAVAILABLE")
-    raise FurrowError(code, f"HTTP status {response.status}: {body[:300].decode(errors='replace')}")

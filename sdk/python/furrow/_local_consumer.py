@@ -1,12 +1,14 @@
 """Reads the outputs of a per-node stage on their node, whether or not they are uploaded."""
 
 import base64
+import io
 import time
 from collections.abc import Mapping, Sequence
 from datetime import datetime
 from typing import Any, NamedTuple
 
 from furrow._connection import Connection
+from furrow._error import FurrowError
 from furrow._metadata import NO_HEADERS, decode_time
 
 
@@ -28,7 +30,7 @@ class LocalConsumer:
     def __init__(self, connection: Connection, pipeline: str, stage: str, name: str, dead_letters: bool) -> None:
         self._connection = connection
         self._consumer = {"pipeline": pipeline, "stage": stage, "name": name, "deadLetters": dead_letters}
-        self._fetch_page(1, 0)  # It creates the cursor, and binds the consumer to its stage.
+        self._send_request(maxCount=1)  # It creates the cursor, and binds the consumer to its stage.
 
     def fetch(self, max_count: int = 100, wait_seconds: float = 0) -> list[LocalResult]:
         """Return the oldest unacknowledged results, or none if none arrives within wait_seconds."""
@@ -49,20 +51,34 @@ class LocalConsumer:
         """Remove the cursor, so that it retains no output."""
         self._connection.call_procedure("SpoolService/DeleteLocalConsumer", {"consumer": self._consumer})
 
-    def _fetch_page(self, max_count: int, wait_seconds: float) -> list[LocalResult]:
-        request = {"consumer": self._consumer, "maxCount": max_count, "waitMs": round(wait_seconds * 1000)}
+    def _send_request(self, **fields: int) -> Any:
+        request = {"consumer": self._consumer, "acceptsRanges": True, **fields}
         response = self._connection.call_procedure("SpoolService/FetchLocal", request)
         self._consumer.update(pipelineId=response["pipelineId"], stage=response["stage"])
-        return [
-            LocalResult(item["id"], *decode_content(item), response["stage"], True, *decode_metadata(item))
-            for item in response.get("results", [])
-        ]
+        return response.get("results", [])
+
+    def _fetch_page(self, max_count: int, wait_seconds: float) -> list[LocalResult]:
+        items = self._send_request(maxCount=max_count, waitMs=round(wait_seconds * 1000))
+        if items and "payloadBytes" in items[0]:
+            items[0]["payload"] = self._read_payload(items[0])
+        stage = str(self._consumer["stage"])
+        return [LocalResult(item["id"], *decode_content(item), stage, True, *decode_metadata(item)) for item in items]
+
+    def _read_payload(self, first: dict[str, Any]) -> bytes:
+        payload = io.BytesIO()
+        payload.write(first["payload"])
+        while payload.tell() < first["payloadBytes"]:
+            items = self._send_request(payloadOffset=payload.tell())
+            if [item["id"] for item in items] != [first["id"]]:
+                raise FurrowError("CONFLICT", f"result {first['id']} was acknowledged or lost while it was being read")
+            payload.write(items[0]["payload"])
+        return payload.getvalue()
 
 
 def decode_content(fields: dict[str, Any]) -> tuple[str, bytes]:
     """Return the key and the payload of a result."""
     key = fields.get("key") or base64.b64decode(fields.get("binaryKey", "")).decode("utf-8", "surrogateescape")
-    return key, base64.b64decode(fields.get("payload", ""))
+    return key, fields["payload"]
 
 
 def decode_metadata(fields: dict[str, Any]) -> tuple[datetime | None, Mapping[str, str]]:

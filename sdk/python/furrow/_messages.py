@@ -1,40 +1,44 @@
 """Published messages, and the positions that identify a sequence of them."""
 
-import base64
 import secrets
 import struct
 import time
 from collections.abc import Collection, Iterable, Iterator, Mapping
+from pathlib import Path
 from typing import Any, NamedTuple
 
-from furrow._connection import FurrowError
 from furrow._context import encode_payload
+from furrow._error import FurrowError
+from furrow._file_payload import FilePayload
 from furrow._metadata import EventTime, convert_event_time, copy_headers, encode_time, measure_headers
 from furrow._xxhash import compute_hash
 
 _MAX_PAYLOAD_BYTES = 256 << 20
+_MAX_COPIED_FILE_BYTES = 1 << 20
 _MAX_KEY_BYTES = 4 << 10
 _MESSAGE_OVERHEAD_BYTES = 64
 PENDING_CALL_MESSAGE = "messages of a failed call are pending; call flush to retry them. This call added none"
+# A Path stands for the content of its file. A large one is read while it is sent, and must not change until then.
+Payload = bytes | str | Path
 
 
 class Publication(NamedTuple):
     """An element of publish_all or spool_all, in place of a (key, payload) pair."""
 
     key: str
-    payload: bytes | str
+    payload: Payload
     event_time: EventTime | None = None
     headers: Mapping[str, str] | None = None
 
 
-Publications = Iterable[tuple[str, bytes | str] | Publication]
+Publications = Iterable[tuple[str, Payload] | Publication]
 
 
 class Message(NamedTuple):
     """metadata has further fields of the API's message. creation_time is monotonic."""
 
     key: bytes
-    payload: bytes
+    payload: bytes | FilePayload
     metadata: dict[str, Any]
     creation_time: float
 
@@ -51,7 +55,7 @@ class Position(NamedTuple):
 
     def add_message(self, message: Message) -> "Position":
         header = struct.pack("<QQ", self.running_hash, len(message.key))
-        return Position(self.sequence + 1, compute_hash(header + message.key + message.payload))
+        return Position(self.sequence + 1, compute_hash(header + message.key + message.payload[:]))
 
 
 def _format_metadata(event_time: EventTime | None, headers: Mapping[str, str] | None) -> dict[str, Any]:
@@ -65,15 +69,21 @@ def _format_metadata(event_time: EventTime | None, headers: Mapping[str, str] | 
     return metadata
 
 
+def _load_payload(payload: Payload) -> bytes | FilePayload:
+    if not isinstance(payload, Path):
+        return encode_payload(payload)
+    return FilePayload(payload) if payload.stat().st_size > _MAX_COPIED_FILE_BYTES else payload.read_bytes()
+
+
 def encode_message(
-    key: str, payload: bytes | str, event_time: EventTime | None = None, headers: Mapping[str, str] | None = None
+    key: str, payload: Payload, event_time: EventTime | None = None, headers: Mapping[str, str] | None = None
 ) -> Message:
     try:
         encoded_key = key.encode()
     except UnicodeEncodeError:
         raise FurrowError("INVALID_ARGUMENT", f"message key {key!r} is not valid UTF-8") from None
     metadata = {} if event_time is None and headers is None else _format_metadata(event_time, headers)
-    message = Message(encoded_key, encode_payload(payload), metadata, time.monotonic())
+    message = Message(encoded_key, _load_payload(payload), metadata, time.monotonic())
     for name, value, limit in (("payload", message.payload, _MAX_PAYLOAD_BYTES), ("key", message.key, _MAX_KEY_BYTES)):
         if len(value) > limit:
             raise FurrowError("TOO_LARGE", f"message {name} of {len(value)} bytes exceeds the limit of {limit}")
@@ -90,7 +100,7 @@ def encode_messages(messages: Publications) -> Iterator[Message]:
 class _MessageEncoder(Iterator[Message]):
     """Reads source on demand. A generator that has raised looks exhausted, so the next read reports that."""
 
-    def __init__(self, source: Iterator[tuple[str, bytes | str] | Publication]) -> None:
+    def __init__(self, source: Iterator[tuple[str, Payload] | Publication]) -> None:
         self._source, self._message_count = source, 0
         self._source_error: FurrowError | None = None
 
@@ -118,10 +128,7 @@ class _MessageEncoder(Iterator[Message]):
 
 
 def format_messages(messages: list[Message]) -> list[dict[str, Any]]:
-    return [
-        {"key": key.decode(), "payload": base64.b64encode(payload).decode(), **metadata}
-        for key, payload, metadata, _ in messages
-    ]
+    return [{"key": key.decode(), "payload": payload[:], **metadata} for key, payload, metadata, _ in messages]
 
 
 def draw_producer_name() -> str:

@@ -10,10 +10,12 @@ from itertools import accumulate, groupby, takewhile
 from operator import itemgetter
 from typing import Any, NamedTuple
 
-from furrow._connection import RETRYABLE_CODES, Connection, FurrowError
+from furrow._connection import RETRYABLE_CODES, Connection
+from furrow._error import FurrowError
 from furrow._messages import (
     PENDING_CALL_MESSAGE,
     Message,
+    Payload,
     Position,
     Publication,
     Publications,
@@ -23,7 +25,7 @@ from furrow._messages import (
     format_messages,
 )
 from furrow._metadata import EventTime
-from furrow._staging import StagedMessage, is_large
+from furrow._staging import MAX_INLINE_BYTES, MAX_UNSTAGED_BYTES, StagedMessage, is_large
 from furrow._xxhash import compute_hash
 
 _BATCH_BYTES = 256 << 10
@@ -98,7 +100,7 @@ class Producer:
 
     def publish(
         self,
-        payload: bytes | str,
+        payload: Payload,
         key: str = "",
         *,
         event_time: EventTime | None = None,
@@ -118,7 +120,7 @@ class Producer:
 
     def enqueue(
         self,
-        payload: bytes | str,
+        payload: Payload,
         key: str = "",
         *,
         event_time: EventTime | None = None,
@@ -204,8 +206,9 @@ class Producer:
 
     def _send_batch(self, partition: _Partition) -> None:
         first, staged = partition.pending[0], None
-        batch = list(takewhile(lambda message: not is_large(message), partition.pending)) or [first]
-        if is_large(first):
+        max_bytes = MAX_UNSTAGED_BYTES if self._connection.accepts_ranges else MAX_INLINE_BYTES
+        batch = list(takewhile(lambda message: not is_large(message, max_bytes), partition.pending)) or [first]
+        if is_large(first, max_bytes):
             staged = StagedMessage(first, partition.stored, self._send_range)
             staged.send_missing_ranges()
         request: dict[str, Any] = {

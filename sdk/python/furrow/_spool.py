@@ -4,10 +4,12 @@ import secrets
 from collections.abc import Iterator, Mapping
 from typing import Any
 
-from furrow._connection import RETRYABLE_CODES, Connection, FurrowError
+from furrow._connection import RETRYABLE_CODES, Connection
+from furrow._error import FurrowError
 from furrow._messages import (
     PENDING_CALL_MESSAGE,
     Message,
+    Payload,
     Position,
     Publication,
     Publications,
@@ -76,7 +78,7 @@ class SpoolProducer:
 
     def spool(
         self,
-        payload: bytes | str,
+        payload: Payload,
         key: str = "",
         *,
         event_time: EventTime | None = None,
@@ -93,7 +95,7 @@ class SpoolProducer:
 
     def enqueue(
         self,
-        payload: bytes | str,
+        payload: Payload,
         key: str = "",
         *,
         event_time: EventTime | None = None,

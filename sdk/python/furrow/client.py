@@ -12,7 +12,9 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from furrow._config_file import read_config_file
-from furrow._connection import Connection, FurrowError
+from furrow._connection import Connection
+from furrow._download import download_payload
+from furrow._error import FurrowError
 from furrow._local_consumer import LocalConsumer, LocalResult, decode_content, decode_metadata
 from furrow._messages import Publication
 from furrow._metadata import NO_HEADERS
@@ -84,7 +86,8 @@ class Consumer:
             # Short polls tell a failed node from one that has no results.
             wait_ms = round(1000 * min(1, max(0, deadline - time.monotonic())))
             request = {**self._target, "stage": self._stage, "maxCount": max_count, "waitMs": wait_ms}
-            response = self._connection.call_procedure("Fetch", {**request, "cursorIndexes": self._cursor_indexes})
+            request.update(cursorIndexes=self._cursor_indexes, acceptsRanges=True)
+            response = self._connection.call_procedure("Fetch", request)
             self._cursor_indexes.update(response.get("cursorIndexes", {}))
             for cursor in response.get("cursors", []):
                 prefix, epoch = _get_id_prefix(cursor.get("resultId", "")), int(cursor.get("receivedEpoch", 0))
@@ -102,7 +105,13 @@ class Consumer:
                 )
             results = response.get("results", [])
             if results or time.monotonic() >= deadline:
-                return [_decode_result(result) for result in results]
+                return [_decode_result(self._complete_result(result)) for result in results]
+
+    def _complete_result(self, result: dict[str, Any]) -> dict[str, Any]:
+        if "payloadBytes" in result:
+            request = {**self._target, "cursorIndex": self._cursor_indexes[_get_id_prefix(result["id"])]}
+            result["payload"] = download_payload(self._connection, request, result)
+        return result
 
     def acknowledge(self, results: Iterable[Result]) -> None:
         """Durably move the cursors past results, and past all earlier results of their partitions."""

@@ -1,6 +1,5 @@
 """Tests of Producer and SpoolProducer against an in-memory source stage."""
 
-import base64
 import unittest
 from collections.abc import Iterator
 from typing import Any
@@ -20,6 +19,7 @@ class FakeConnection:
         self.payloads: list[bytes] = []
         self.request_budget = float("inf")
         self.error_code = "UNAVAILABLE"
+        self.accepts_ranges = True
 
     def confirm_pipeline(self, *_: Any) -> Any:
         return {"id": "1"}
@@ -32,7 +32,7 @@ class FakeConnection:
             if self.request_budget <= 0:
                 raise FurrowError(self.error_code, "request_budget is 0")
             self.request_budget -= 1
-        self.payloads += [base64.b64decode(message["payload"]) for message in messages]
+        self.payloads += [message["payload"] for message in messages]
         position = {"sequence": request["firstSequence"] - 1 + len(messages)}
         return {"position": position, "pipelineId": "1", "stage": "ingest", "spooledCount": len(self.payloads)}
 

@@ -43,6 +43,8 @@ func (r Result) IsComplete() bool { return int(r.PayloadOffset)+len(r.Payload) >
 type RangeOptions struct {
 	// AcceptsRanges allows several Results for one payload.
 	AcceptsRanges bool
+	// A payload of up to MaxWholeBytes is one Result nevertheless.
+	MaxWholeBytes int
 	// The first ResumeOffset bytes may be omitted if the first result has ResumeSequence.
 	ResumeSequence uint64
 	ResumeOffset   uint32

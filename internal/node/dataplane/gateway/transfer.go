@@ -24,6 +24,7 @@ type transferKey struct {
 	edge          steplog.Edge
 	startSequence uint64
 	windowBytes   int
+	ranges        RangeOptions
 }
 
 // resultTransfer receives results from a task's owner. Until one of them is released, it can pass from one Subscription
@@ -42,12 +43,12 @@ type resultTransfer struct {
 
 // openTransfer returns a retained transfer of the results after start, or a new one.
 func (g *Gateway) openTransfer(task ident.TaskID, edge steplog.Edge, start steplog.Position, receiver *Subscription) *resultTransfer {
-	key := transferKey{task, edge, start.Sequence, receiver.WindowBytes}
+	key := transferKey{task, edge, start.Sequence, receiver.WindowBytes, receiver.RangeOptions}
 	t := g.retainedTransfers[key]
-	if t == nil || t.receiver != nil || receiver.AcceptsRanges {
-		t = &resultTransfer{gateway: g, key: key, isReusable: !receiver.AcceptsRanges}
+	if t == nil || t.receiver != nil {
+		t = &resultTransfer{gateway: g, key: key, isReusable: !receiver.AcceptsRanges || receiver.MaxWholeBytes > 0}
 		t.expiry = platform.NewAlarm(g.env.Clock, t.close)
-		config := proxy.SubscriptionConfig{Task: task, Edge: edge, After: start, WindowBytes: key.windowBytes, Receive: t.receiveBatch}
+		config := proxy.SubscriptionConfig{Task: task, Edge: edge, After: start, WindowBytes: key.windowBytes, MaxWholeBytes: receiver.MaxWholeBytes, Receive: t.receiveBatch}
 		if config.AcceptsRanges = receiver.AcceptsRanges; config.AcceptsRanges && receiver.ResumeSequence == start.Sequence+1 {
 			config.PayloadOffset = int(min(receiver.ResumeOffset, math.MaxInt32))
 		}
@@ -59,7 +60,7 @@ func (g *Gateway) openTransfer(task ident.TaskID, edge steplog.Edge, start stepl
 }
 
 func (t *resultTransfer) receiveBatch(batch proxy.Batch) {
-	if batch.Err != nil || batch.TrimmedSequence != 0 {
+	if batch.Err != nil || batch.TrimmedSequence != 0 || slices.ContainsFunc(batch.Messages, func(message steplog.Message) bool { return message.PayloadBytes != 0 }) {
 		t.preventReuse()
 	} else if t.isReusable {
 		t.messages = append(t.messages, batch.Messages...)

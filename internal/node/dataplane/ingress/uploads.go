@@ -144,7 +144,8 @@ func (p *ProducerTable) resolveStagedPayload(c *request.Call, publish *proxypb.P
 		return false
 	}
 	if delete(p.uploads, publish.Producer); staged.checksum.Sum32() != message.StagedChecksum {
-		c.Fail(errcode.New(errcode.InvalidArgument, "the payload of message %d of producer %q has the checksum %d, expected %d",
+		c.Fail(errcode.New(errcode.InvalidArgument, "the payload of message %d of producer %q has the checksum %d, expected %d; "+
+			"it may have changed during its upload",
 			publish.FirstSequence, publish.Producer, staged.checksum.Sum32(), message.StagedChecksum))
 		return false
 	}

@@ -13,8 +13,9 @@ type assembler struct {
 	edge    steplog.Edge
 	// position is the last complete message.
 	position steplog.Position
-	// yieldsRanges is SubscriptionConfig.AcceptsRanges.
-	yieldsRanges bool
+	// These two are those of SubscriptionConfig.
+	acceptsRanges bool
+	maxWholeBytes int
 	// partial holds the first payloadOffset bytes of the next message, unless they were yielded. That has payloadBytes, or
 	// 0 if its size is unknown.
 	partial                     steplog.Message
@@ -22,6 +23,9 @@ type assembler struct {
 	// referenced holds the unused messages of the record that was read last, which later deliveries may name.
 	referenced []steplog.Message
 }
+
+// yieldsRanges describes the incomplete message.
+func (a *assembler) yieldsRanges() bool { return a.acceptsRanges && a.payloadBytes > a.maxWholeBytes }
 
 func (a *assembler) discardPartial() {
 	a.partial, a.payloadOffset, a.payloadBytes = steplog.Message{}, 0, 0
@@ -50,7 +54,7 @@ func (a *assembler) addParts(parts []*proxypb.Part) (messages []steplog.Message,
 		}
 		a.payloadOffset, a.payloadBytes = a.payloadOffset+len(added.Payload), int(part.PayloadBytes)
 		switch {
-		case a.yieldsRanges && part.PayloadBytes != 0 && len(a.partial.Payload) == 0:
+		case a.yieldsRanges() && len(a.partial.Payload) == 0:
 			added.PayloadBytes, added.PayloadOffset = part.PayloadBytes, uint32(part.PayloadOffset)
 			if a.partial = (steplog.Message{Position: added.Position}); part.IsContinued {
 				messages = append(messages, added)

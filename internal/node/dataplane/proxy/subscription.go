@@ -51,6 +51,8 @@ type SubscriptionConfig struct {
 	// AcceptsRanges lets a large message arrive as several ranges, each of which counts against WindowBytes. The first
 	// PayloadOffset bytes of the message that follows After may then be omitted.
 	AcceptsRanges bool
+	// MaxWholeBytes is the largest payload that arrives whole nevertheless.
+	MaxWholeBytes int
 	PayloadOffset int
 	// needsAdmission means that a message exceeds WindowBytes only after admitMessage.
 	needsAdmission bool
@@ -99,7 +101,8 @@ func (p *Proxy) Subscribe(config SubscriptionConfig) *Subscription {
 		edge:     config.Edge,
 		position: config.After,
 
-		yieldsRanges:  config.AcceptsRanges,
+		acceptsRanges: config.AcceptsRanges,
+		maxWholeBytes: config.MaxWholeBytes,
 		payloadOffset: config.PayloadOffset,
 	}
 	s.alarm = platform.NewAlarm(p.env.Clock, s.handleTimeout)
@@ -201,7 +204,7 @@ func (s *Subscription) getCreditLimit() uint64 {
 		return s.grantedBytes
 	}
 	freeBytes := max(0, s.config.WindowBytes-s.unconsumedBytes)
-	if a := &s.assembler; a.payloadBytes > s.config.WindowBytes && !a.yieldsRanges && (freeBytes > 0 || s.config.needsAdmission) {
+	if a := &s.assembler; a.payloadBytes > s.config.WindowBytes && !a.yieldsRanges() && (freeBytes > 0 || s.config.needsAdmission) {
 		freeBytes += min(a.payloadBytes-a.payloadOffset, largeWindowBytes)
 	}
 	return s.receivedBytes + uint64(freeBytes)

@@ -34,6 +34,8 @@ type LocalResult struct {
 	Payload []byte
 	// Metadata is an encoding of package metadata.
 	Metadata []byte
+	// PayloadBytes, if not 0, is the size of the whole payload, of which Payload is a range.
+	PayloadBytes uint32
 }
 
 // localRead is a call of FetchLocal.
@@ -41,6 +43,8 @@ type localRead struct {
 	consumer LocalConsumer
 	position uint64
 	maxCount int
+	// rangeOffset, if not nil, selects a range of a payload that has its own stream.
+	rangeOffset *uint32
 	// mayWait means that done needs a result or an error. hasReachedEnd means that position follows all durable batches.
 	mayWait, hasReachedEnd bool
 	done                   func([]LocalResult, error)
@@ -102,9 +106,9 @@ func (s *Service) createCursor(consumer LocalConsumer) error {
 }
 
 // FetchLocal passes done up to maxCount results. They follow both the cursor and the result afterID, which may be "". If mayWait,
-// it waits until there is one.
-func (s *Service) FetchLocal(consumer LocalConsumer, afterID string, maxCount int, mayWait bool, done func([]LocalResult, error)) (cancel func()) {
-	read := &localRead{consumer: consumer, maxCount: maxCount, mayWait: mayWait, done: done}
+// it waits until there is one. Unless rangeOffset is nil, a large result is the only one, and has a range of its payload.
+func (s *Service) FetchLocal(consumer LocalConsumer, afterID string, maxCount int, rangeOffset *uint32, mayWait bool, done func([]LocalResult, error)) (cancel func()) {
+	read := &localRead{consumer: consumer, maxCount: maxCount, rangeOffset: rangeOffset, mayWait: mayWait, done: done}
 	open, cursor, err := s.findLocalCursor(consumer)
 	if err == nil && afterID != "" {
 		read.position, err = open.parseResultID(afterID, cursor)
@@ -205,7 +209,7 @@ func (s *spool) readResults(read *localRead, cursor *spoolpb.Cursor) (results []
 		if next.payloadID != 0 && len(results) > 0 {
 			break
 		}
-		batch, isLoaded := s.loadBatch(next.number, &read.loader)
+		batch, isLoaded := s.loadBatchForRead(next, read)
 		if !isLoaded || batch == nil && len(results) > 0 {
 			break
 		} else if batch == nil {
@@ -217,6 +221,9 @@ func (s *spool) readResults(read *localRead, cursor *spoolpb.Cursor) (results []
 			position := start + uint64(index)
 			if position >= read.position && len(results) < read.maxCount && isDeadLetter(message) == read.consumer.IsDeadLetters {
 				results = append(results, LocalResult{ID: prefix + strconv.FormatUint(position+1, 10), Key: string(message.Key), Payload: message.Payload, Metadata: message.Metadata})
+				if next.payloadID != 0 && read.rangeOffset != nil {
+					results[0].PayloadBytes, read.maxCount = message.StagedBytes, 1
+				}
 			}
 		}
 		read.position, byteCount = start+1<<indexBits, byteCount+int(next.bytes)
@@ -225,6 +232,13 @@ func (s *spool) readResults(read *localRead, cursor *spoolpb.Cursor) (results []
 		s.advanceCursor(cursor, read.position)
 	}
 	return results, err
+}
+
+func (s *spool) loadBatchForRead(next batchInfo, read *localRead) (batch *spoolpb.Batch, isLoaded bool) {
+	if next.payloadID == 0 || read.rangeOffset == nil {
+		return s.loadBatch(next.number, &read.loader)
+	}
+	return s.readBatchRange(next.number, *read.rangeOffset), true
 }
 
 // findStoredBatch returns the first retained or pending batch whose number is at least number.

@@ -148,3 +148,18 @@ func (s *spool) loadBatch(number uint64, loader *payloadLoader) (batch *spoolpb.
 	*loader = payloadLoader{}
 	return batch, true
 }
+
+// readBatchRange is readBatch with the payload's maxScanBytes from offset.
+func (s *spool) readBatchRange(number uint64, offset uint32) *spoolpb.Batch {
+	batch := s.readBatch(number)
+	if batch == nil {
+		return nil
+	}
+	reader, message := s.newPayloadReader(batch), batch.Messages[0]
+	reader.offset = int(min(offset, message.StagedBytes))
+	message.Payload = make([]byte, 0, min(reader.size-reader.offset, maxScanBytes))
+	if reader.scan(func(data []byte) { message.Payload = append(message.Payload, data...) }); reader.isDamaged {
+		return nil
+	}
+	return batch
+}

@@ -119,7 +119,8 @@ func (s *Service) buildStagedBatch(request Request, start, stored position) (bat
 	end := position{start.sequence + 1, staged.digest.Sum64()}
 	switch {
 	case staged.checksum.Sum32() != staged.Checksum:
-		return nil, errcode.New(errcode.InvalidArgument, "the payload of message %d of producer %q has the checksum %d, expected %d",
+		return nil, errcode.New(errcode.InvalidArgument, "the payload of message %d of producer %q has the checksum %d, expected %d; "+
+			"it may have changed during its upload",
 			end.sequence, request.Producer, staged.checksum.Sum32(), staged.Checksum)
 	case stored == end:
 		return nil, nil

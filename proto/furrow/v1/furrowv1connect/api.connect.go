@@ -106,6 +106,9 @@ const (
 	FurrowServiceDeleteProducersProcedure = "/furrow.v1.FurrowService/DeleteProducers"
 	// FurrowServiceFetchProcedure is the fully-qualified name of the FurrowService's Fetch RPC.
 	FurrowServiceFetchProcedure = "/furrow.v1.FurrowService/Fetch"
+	// FurrowServiceReadPayloadProcedure is the fully-qualified name of the FurrowService's ReadPayload
+	// RPC.
+	FurrowServiceReadPayloadProcedure = "/furrow.v1.FurrowService/ReadPayload"
 	// FurrowServiceAcknowledgeProcedure is the fully-qualified name of the FurrowService's Acknowledge
 	// RPC.
 	FurrowServiceAcknowledgeProcedure = "/furrow.v1.FurrowService/Acknowledge"
@@ -181,6 +184,8 @@ type FurrowServiceClient interface {
 	DeleteProducers(context.Context, *connect.Request[v1.DeleteProducersRequest]) (*connect.Response[v1.DeleteProducersResponse], error)
 	// Fetch returns results that follow a consumer's durable cursors. It does not move them.
 	Fetch(context.Context, *connect.Request[v1.FetchRequest]) (*connect.Response[v1.FetchResponse], error)
+	// ReadPayload streams the rest of a large result, of which Fetch has returned the start. It does not move the cursors.
+	ReadPayload(context.Context, *connect.Request[v1.ReadPayloadRequest]) (*connect.ServerStreamForClient[v1.ReadPayloadResponse], error)
 	// Acknowledge advances a consumer's durable cursors.
 	Acknowledge(context.Context, *connect.Request[v1.AcknowledgeRequest]) (*connect.Response[v1.AcknowledgeResponse], error)
 	// ListConsumers asks the owners of a pipeline's tasks for their cursors.
@@ -366,6 +371,12 @@ func NewFurrowServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(furrowServiceMethods.ByName("Fetch")),
 			connect.WithClientOptions(opts...),
 		),
+		readPayload: connect.NewClient[v1.ReadPayloadRequest, v1.ReadPayloadResponse](
+			httpClient,
+			baseURL+FurrowServiceReadPayloadProcedure,
+			connect.WithSchema(furrowServiceMethods.ByName("ReadPayload")),
+			connect.WithClientOptions(opts...),
+		),
 		acknowledge: connect.NewClient[v1.AcknowledgeRequest, v1.AcknowledgeResponse](
 			httpClient,
 			baseURL+FurrowServiceAcknowledgeProcedure,
@@ -428,6 +439,7 @@ type furrowServiceClient struct {
 	listProducers     *connect.Client[v1.ListProducersRequest, v1.ListProducersResponse]
 	deleteProducers   *connect.Client[v1.DeleteProducersRequest, v1.DeleteProducersResponse]
 	fetch             *connect.Client[v1.FetchRequest, v1.FetchResponse]
+	readPayload       *connect.Client[v1.ReadPayloadRequest, v1.ReadPayloadResponse]
 	acknowledge       *connect.Client[v1.AcknowledgeRequest, v1.AcknowledgeResponse]
 	listConsumers     *connect.Client[v1.ListConsumersRequest, v1.ListConsumersResponse]
 	deleteConsumer    *connect.Client[v1.DeleteConsumerRequest, v1.DeleteConsumerResponse]
@@ -570,6 +582,11 @@ func (c *furrowServiceClient) Fetch(ctx context.Context, req *connect.Request[v1
 	return c.fetch.CallUnary(ctx, req)
 }
 
+// ReadPayload calls furrow.v1.FurrowService.ReadPayload.
+func (c *furrowServiceClient) ReadPayload(ctx context.Context, req *connect.Request[v1.ReadPayloadRequest]) (*connect.ServerStreamForClient[v1.ReadPayloadResponse], error) {
+	return c.readPayload.CallServerStream(ctx, req)
+}
+
 // Acknowledge calls furrow.v1.FurrowService.Acknowledge.
 func (c *furrowServiceClient) Acknowledge(ctx context.Context, req *connect.Request[v1.AcknowledgeRequest]) (*connect.Response[v1.AcknowledgeResponse], error) {
 	return c.acknowledge.CallUnary(ctx, req)
@@ -653,6 +670,8 @@ type FurrowServiceHandler interface {
 	DeleteProducers(context.Context, *connect.Request[v1.DeleteProducersRequest]) (*connect.Response[v1.DeleteProducersResponse], error)
 	// Fetch returns results that follow a consumer's durable cursors. It does not move them.
 	Fetch(context.Context, *connect.Request[v1.FetchRequest]) (*connect.Response[v1.FetchResponse], error)
+	// ReadPayload streams the rest of a large result, of which Fetch has returned the start. It does not move the cursors.
+	ReadPayload(context.Context, *connect.Request[v1.ReadPayloadRequest], *connect.ServerStream[v1.ReadPayloadResponse]) error
 	// Acknowledge advances a consumer's durable cursors.
 	Acknowledge(context.Context, *connect.Request[v1.AcknowledgeRequest]) (*connect.Response[v1.AcknowledgeResponse], error)
 	// ListConsumers asks the owners of a pipeline's tasks for their cursors.
@@ -834,6 +853,12 @@ func NewFurrowServiceHandler(svc FurrowServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(furrowServiceMethods.ByName("Fetch")),
 		connect.WithHandlerOptions(opts...),
 	)
+	furrowServiceReadPayloadHandler := connect.NewServerStreamHandler(
+		FurrowServiceReadPayloadProcedure,
+		svc.ReadPayload,
+		connect.WithSchema(furrowServiceMethods.ByName("ReadPayload")),
+		connect.WithHandlerOptions(opts...),
+	)
 	furrowServiceAcknowledgeHandler := connect.NewUnaryHandler(
 		FurrowServiceAcknowledgeProcedure,
 		svc.Acknowledge,
@@ -920,6 +945,8 @@ func NewFurrowServiceHandler(svc FurrowServiceHandler, opts ...connect.HandlerOp
 			furrowServiceDeleteProducersHandler.ServeHTTP(w, r)
 		case FurrowServiceFetchProcedure:
 			furrowServiceFetchHandler.ServeHTTP(w, r)
+		case FurrowServiceReadPayloadProcedure:
+			furrowServiceReadPayloadHandler.ServeHTTP(w, r)
 		case FurrowServiceAcknowledgeProcedure:
 			furrowServiceAcknowledgeHandler.ServeHTTP(w, r)
 		case FurrowServiceListConsumersProcedure:
@@ -1045,6 +1072,10 @@ func (UnimplementedFurrowServiceHandler) DeleteProducers(context.Context, *conne
 
 func (UnimplementedFurrowServiceHandler) Fetch(context.Context, *connect.Request[v1.FetchRequest]) (*connect.Response[v1.FetchResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("furrow.v1.FurrowService.Fetch is not implemented"))
+}
+
+func (UnimplementedFurrowServiceHandler) ReadPayload(context.Context, *connect.Request[v1.ReadPayloadRequest], *connect.ServerStream[v1.ReadPayloadResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("furrow.v1.FurrowService.ReadPayload is not implemented"))
 }
 
 func (UnimplementedFurrowServiceHandler) Acknowledge(context.Context, *connect.Request[v1.AcknowledgeRequest]) (*connect.Response[v1.AcknowledgeResponse], error) {
