@@ -9,7 +9,6 @@
 ## Hang
 
 - On a starved host, `frames_16mib` [delivers no frame for up to 110 s](decisions/large-messages.md#measurements). In the one run whose logs were read, false failovers and planned moves kept interrupting the transfers.
-- If a file changes during `publish --file`, the command fails with two checksums, and names neither the file nor that cause. If it shrinks, the error has no file name either. Nothing wrong is stored.
 - After a restart of 1,000 nodes, the voters needed 10 to 22 s to hear each other. [Two changes](decisions/reactor.md#after-a-restart-of-a-large-fleet) address that, but were not run at that size.
 - In the simulator, all of `degraded_radio` without churn has a latency p99 of about 30 s, and needs over 30 s to drain; a third of it has 8 s. The cause is not traced.
 - With 1,000 nodes on 500 machines (`6afe2e6e`), `cluster status` gave no answer within 20 s during a partition and a restart. Two causes are possible. `callSelectedNode` abandons a call each time that its node is detached and another is not.

@@ -13,24 +13,18 @@ def download_payload(connection: Connection, request: dict[str, Any], result: di
     """request has the fields of ReadPayload that name the consumer. Progress renews the timeout."""
     payload = io.BytesIO()  # Unlike a bytearray, it becomes bytes without a copy.
     payload.write(result["payload"])
-    names = {
-        "stage": result["stage"],
-        "resultId": result["id"],
-        "sequence": result["sequence"],
-        "epoch": result["epoch"],
-    }
+    request = {**request, "resultId": result["id"], **{name: result[name] for name in ("stage", "sequence", "epoch")}}
 
     def receive_ranges(http_connection: http.client.HTTPConnection) -> None:
-        start_offset = payload.tell()
         try:
             payload.writelines(read_ranges(http_connection))
         except (OSError, http.client.HTTPException, FurrowError) as error:
-            if payload.tell() == start_offset or (isinstance(error, FurrowError) and error.code not in RETRYABLE_CODES):
+            is_final = isinstance(error, FurrowError) and error.code not in RETRYABLE_CODES
+            if is_final or payload.tell() == request["offset"]:
                 raise
             connection.close()
 
     while payload.tell() < result["payloadBytes"]:
-        connection.call_procedure(
-            "ReadPayload", {**request, **names, "offset": payload.tell()}, read_stream=receive_ranges
-        )
+        request["offset"] = payload.tell()
+        connection.call_procedure("ReadPayload", request, read_stream=receive_ranges)
     return payload.getvalue()

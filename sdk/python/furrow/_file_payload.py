@@ -11,7 +11,7 @@ def _identify_content(status: os.stat_result) -> tuple[int, int, int]:
 
 
 class FilePayload:
-    """Has a length and slices, like bytes. It opens the file for each slice, so pending messages need no descriptors."""
+    """Has a length and slices, like bytes. Each slice opens the file, so pending messages need no descriptors."""
 
     def __init__(self, path: Path) -> None:
         self._path = path.absolute()
