@@ -47,20 +47,24 @@ func recordDiskRead(byteCount int) { diskReadBytes.Add(int64(byteCount)) }
 
 // startCollectorTuning adapts the garbage collector after each collection. An operator's GOGC or GOMEMLIMIT disables it.
 var startCollectorTuning = sync.OnceFunc(func() {
-	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+	if isCollectorTuned() {
 		tuneCollector(&collectorPolicy{rateStart: readHeapSample()})
 	}
 })
 
+func isCollectorTuned() bool { return os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" }
+
 func tuneCollector(policy *collectorPolicy) {
 	percent, limitBytes := policy.chooseSettings(readHeapSample())
-	if percent != policy.percent { // Each call stops the world.
-		debug.SetGCPercent(percent)
-	}
-	if limitBytes != policy.limitBytes {
-		debug.SetMemoryLimit(limitBytes)
-	}
-	policy.percent, policy.limitBytes = percent, limitBytes
+	worldStops.runUnlessDeferred(func() {
+		if percent != policy.percent { // Each call stops the world.
+			debug.SetGCPercent(percent)
+		}
+		if limitBytes != policy.limitBytes {
+			debug.SetMemoryLimit(limitBytes)
+		}
+		policy.percent, policy.limitBytes = percent, limitBytes
+	})
 	runtime.AddCleanup(new(*byte), tuneCollector, policy)
 }
 

@@ -14,7 +14,8 @@ type instanceTracker struct {
 
 type trackedInstance struct {
 	executor.Instance
-	tracker *instanceTracker
+	tracker    *instanceTracker
+	finishStep func()
 }
 
 // trackInstances makes the instances of launcher resources of the daemon.
@@ -25,7 +26,7 @@ func (d *Daemon) trackInstances(launcher executor.Launcher) executor.Launcher {
 }
 
 func (t *instanceTracker) Launch(id ident.TaskID, pipeline *furrowv1.PipelineSpec, ready func(executor.Traits, error)) executor.Instance {
-	instance := &trackedInstance{Instance: t.Launcher.Launch(id, pipeline, ready), tracker: t}
+	instance := &trackedInstance{Instance: t.Launcher.Launch(id, pipeline, ready), tracker: t, finishStep: func() {}}
 	t.isOpen[instance] = true
 	return instance
 }
@@ -38,7 +39,24 @@ func (t *instanceTracker) Close() error {
 	return nil
 }
 
+func (i *trackedInstance) Process(steps []executor.Step, done func([]executor.Result, error)) {
+	maxInputBytes := 0
+	for index := range steps {
+		maxInputBytes = max(maxInputBytes, len(steps[index].Message.Payload))
+	}
+	if maxInputBytes < minUnpreemptedBytes {
+		i.Instance.Process(steps, done)
+		return
+	}
+	i.finishStep = worldStops.deferForStep(maxInputBytes)
+	i.Instance.Process(steps, func(results []executor.Result, err error) {
+		i.finishStep()
+		done(results, err)
+	})
+}
+
 func (i *trackedInstance) Close() {
+	i.finishStep()
 	delete(i.tracker.isOpen, i)
 	i.Instance.Close()
 }

@@ -64,7 +64,7 @@ func (g *processorGovernor) adjustProcessors(now, wakeupDelay time.Duration) {
 	if g.policy.needsAllProcessors(readProcessorSample(now, wakeupDelay)) {
 		count = getMaxProcessorCount()
 	}
-	runtime.GOMAXPROCS(count) // Only a change stops the world.
+	worldStops.runUnlessDeferred(func() { runtime.GOMAXPROCS(count) }) // Only a change stops the world.
 }
 
 func (g *processorGovernor) Close() error {
