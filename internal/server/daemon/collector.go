@@ -112,6 +112,8 @@ type heapSample struct {
 	pointerlessBytes int64
 	// overheadBytes is the stacks and the runtime's metadata, which count toward the memory limit.
 	overheadBytes int64
+	// residentBytes is all that counts toward it.
+	residentBytes int64
 	// collectorTime is cumulative, and the mean over the runtime's processors.
 	collectorTime time.Duration
 }
@@ -137,6 +139,7 @@ func readHeapSample() heapSample {
 		liveBytes:        getValue(1),
 		pointerlessBytes: max(0, getValue(1)-getValue(8)),
 		overheadBytes:    getValue(2) - heapBytes,
+		residentBytes:    getValue(2) - getValue(6),
 		collectorTime:    time.Duration(samples[7].Value.Float64()*float64(time.Second)) / time.Duration(runtime.GOMAXPROCS(0)),
 	}
 }

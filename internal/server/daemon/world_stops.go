@@ -25,6 +25,8 @@ type worldStopGuard struct {
 	// percent and limitBytes are the collector's settings from before the first step.
 	percent    int
 	limitBytes int64
+	// initialBytes is the memory of that time, with the garbage and the free pages that count toward the limit.
+	initialBytes int64
 }
 
 // runUnlessDeferred skips change while a large step runs.
@@ -58,6 +60,7 @@ func (g *worldStopGuard) addInputBytes(byteCount int64) {
 	}
 	if wasIdle { // SetGCPercent also waits for a running collection.
 		g.percent, g.limitBytes = debug.SetGCPercent(-1), debug.SetMemoryLimit(-1)
+		g.initialBytes = max(g.limitBytes, readHeapSample().residentBytes)
 	}
 	if g.inputBytes == 0 {
 		debug.SetGCPercent(g.percent)
@@ -65,5 +68,5 @@ func (g *worldStopGuard) addInputBytes(byteCount int64) {
 		return
 	}
 	sample := readHeapSample()
-	debug.SetMemoryLimit(max(g.limitBytes, sample.overheadBytes+sample.liveBytes) + stepAllocationFactor*g.inputBytes)
+	debug.SetMemoryLimit(max(g.initialBytes, sample.overheadBytes+sample.liveBytes) + stepAllocationFactor*g.inputBytes)
 }

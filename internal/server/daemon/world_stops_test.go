@@ -19,7 +19,7 @@ func TestLargeStepDefersCollectionsUpToItsAllowance(t *testing.T) {
 	t.Setenv("GOGC", "")
 	t.Setenv("GOMEMLIMIT", "")
 	const inputBytes = 64 << 20
-	runtime.GC()
+	debug.FreeOSMemory()
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(memoryBudgetBytes))
 	finish := worldStops.deferForStep(inputBytes)
 	defer finish()
@@ -31,7 +31,7 @@ func TestLargeStepDefersCollectionsUpToItsAllowance(t *testing.T) {
 		return countCollections() - initialCount
 	}
 	require.Zero(t, allocateCopies(3))
-	require.Positive(t, allocateCopies(10*stepAllocationFactor))
+	require.Positive(t, allocateCopies(int(debug.SetMemoryLimit(-1)/inputBytes)+2))
 
 	finish()
 	require.Less(t, debug.SetMemoryLimit(-1), int64(stepAllocationFactor*inputBytes))
