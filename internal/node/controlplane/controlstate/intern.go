@@ -6,6 +6,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate/controlstatepb"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
@@ -34,4 +36,16 @@ func (i *mapInterner) internSpec(spec *furrowv1.PipelineSpec) *furrowv1.Pipeline
 		stage.Constraints, stage.Config = i.internMap(stage.GetConstraints()), i.internMap(stage.GetConfig())
 	}
 	return spec
+}
+
+// ShareSpecs replaces the definition in each of pipelines by the equal one that s holds, or else by a copy with shared maps.
+// Definitions are half of a state, so a node that decodes a snapshot beside its old state must not hold them twice.
+func (s *State) ShareSpecs(pipelines []*controlstatepb.Pipeline) {
+	for _, encoded := range pipelines {
+		if known, found := s.Pipeline(ident.PipelineID(encoded.GetId())); found && proto.Equal(known.Spec, encoded.GetSpec()) {
+			encoded.Spec = known.Spec
+		} else {
+			encoded.Spec = s.interner.internSpec(encoded.GetSpec())
+		}
+	}
 }

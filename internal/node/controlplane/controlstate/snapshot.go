@@ -55,6 +55,7 @@ func (s *State) listReplicatedTasks() []*Task {
 }
 
 // DecodeState is the inverse of State.Encode. It refuses a snapshot that violates an invariant of State.
+// The result shares the definitions of the pipelines with snapshot.
 func DecodeState(snapshot *controlstatepb.Snapshot) (*State, error) {
 	state := NewState()
 	state.clusterID, state.configEpoch = snapshot.GetClusterId(), snapshot.GetConfigEpoch()
@@ -108,7 +109,6 @@ func (s *State) decodePipelines(snapshot *controlstatepb.Snapshot) error {
 		if s.checkNewPipeline(pipeline) != succeeded {
 			return fmt.Errorf("pipeline %x is invalid or repeated", pipeline.ID)
 		}
-		pipeline.Spec = s.interner.internSpec(pipeline.Spec)
 		s.indexPipeline(pipeline)
 		for _, id := range pipeline.listAllTaskIDs() {
 			if len(tasks) == 0 || tasks[0].ID != id {

@@ -7,6 +7,8 @@ import (
 	"io"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"furrow.example/furrow/internal/node/controlplane/control/controlpb"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/epaxos"
@@ -71,7 +73,26 @@ func (v *View) EncodeSnapshot(done func(snapshot []byte)) {
 	v.clock.AfterFunc(0, writePart)
 }
 
-func decodeSnapshot(compressed []byte) (*controlstate.State, Position, error) {
+// mergeParts decodes the concatenated parts one by one, and keeps only the definitions that known lacks.
+func mergeParts(encoded []byte, known *controlstate.State) (*controlpb.Snapshot, error) {
+	snapshot := &controlpb.Snapshot{}
+	for len(encoded) > 0 {
+		_, _, size := protowire.ConsumeField(encoded)
+		if size < 0 {
+			return nil, protowire.ParseError(size)
+		}
+		sharedCount := len(snapshot.GetState().GetPipelines())
+		if err := snapshot.UnmarshalVT(encoded[:size]); err != nil {
+			return nil, err
+		}
+		known.ShareSpecs(snapshot.GetState().GetPipelines()[sharedCount:])
+		encoded = encoded[size:]
+	}
+	return snapshot, nil
+}
+
+// decodeSnapshot returns a state that may share immutable records with known.
+func decodeSnapshot(compressed []byte, known *controlstate.State) (*controlstate.State, Position, error) {
 	reader, err := gzip.NewReader(bytes.NewReader(compressed))
 	if err != nil {
 		return nil, Position{}, err
@@ -83,8 +104,8 @@ func decodeSnapshot(compressed []byte) (*controlstate.State, Position, error) {
 	if len(encoded) > MaxSnapshotBytes {
 		return nil, Position{}, fmt.Errorf("size exceeds %d bytes", MaxSnapshotBytes)
 	}
-	var snapshot controlpb.Snapshot
-	if err := snapshot.UnmarshalVT(encoded); err != nil {
+	snapshot, err := mergeParts(encoded, known)
+	if err != nil {
 		return nil, Position{}, err
 	}
 	state, err := controlstate.DecodeState(snapshot.GetState())

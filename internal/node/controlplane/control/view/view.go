@@ -146,7 +146,7 @@ func (v *View) Install(snapshot []byte) error {
 }
 
 func (v *View) restoreSnapshot(snapshot []byte) (isAdopted bool, err error) {
-	state, position, err := decodeSnapshot(snapshot)
+	state, position, err := decodeSnapshot(snapshot, v.state)
 	switch {
 	case err != nil:
 		return false, fmt.Errorf("decode control snapshot: %w", err)

@@ -200,6 +200,25 @@ func TestBacklogGrowsWithTheCluster(t *testing.T) {
 	}
 }
 
+func TestDecodedSnapshotSharesOnlyUnchangedDefinitions(t *testing.T) {
+	t.Parallel()
+	state := buildFleetState(t)
+	position := Position{epoch: state.ConfigEpoch()}
+	changed := state.Encode()
+	record := changed.GetPipelines()[len(changed.GetPipelines())-1]
+	record.Spec = proto.CloneOf(record.GetSpec())
+	record.Spec.Stages[0].Handler = "other"
+	known, err := controlstate.DecodeState(changed)
+	require.NoError(t, err)
+
+	decoded, _, err := decodeSnapshot(encodeSnapshot(state, position), known)
+	require.NoError(t, err)
+	require.True(t, proto.Equal(state.Encode(), decoded.Encode()))
+	for index, pipeline := range decoded.Pipelines() {
+		require.Equal(t, uint64(pipeline.ID) != record.GetId(), pipeline.Spec == known.Pipelines()[index].Spec)
+	}
+}
+
 func BenchmarkFleetState(b *testing.B) {
 	state := buildFleetState(b)
 	position := Position{epoch: state.ConfigEpoch()}
@@ -223,7 +242,7 @@ func BenchmarkFleetState(b *testing.B) {
 	b.Run("decode", func(b *testing.B) {
 		snapshot := encodeSnapshot(state, position)
 		for b.Loop() {
-			_, _, err := decodeSnapshot(snapshot)
+			_, _, err := decodeSnapshot(snapshot, state)
 			require.NoError(b, err)
 		}
 	})
