@@ -23,7 +23,7 @@ const (
 	// memoryBudgetBytes is the runtime's share of 96 MiB. The resident part of the executable takes a third, and the rest is
 	// for bursts.
 	memoryBudgetBytes = 52 << 20
-	// A live heap above largeHeapBytes leaves too little of the budget for garbage. At twice that size the limit no longer has an effect.
+	// A live heap above largeHeapBytes leaves too little of the budget for garbage. A third above that size, the limit no longer has an effect.
 	largeHeapBytes = 32 << 20
 	// minLargeGarbageBytes is the least garbage that a heap of mostly pointerless bytes may have.
 	minLargeGarbageBytes = 24 << 20
@@ -94,7 +94,7 @@ func (p *collectorPolicy) chooseSettings(sample heapSample) (percent int, limitB
 	if p.isBusy {
 		return highGCPercent, usedBytes + max(sample.liveBytes, busyGarbageBytes)
 	}
-	garbageBytes := max(sample.liveBytes/2, 2*(sample.liveBytes-largeHeapBytes))
+	garbageBytes := max(sample.liveBytes/2, 4*(sample.liveBytes-largeHeapBytes))
 	// A collection takes no longer for a large payload, which has no pointers.
 	garbageBytes = min(garbageBytes, max(minLargeGarbageBytes, 2*(sample.liveBytes-sample.pointerlessBytes), sample.liveBytes/8))
 	extraBytes := int64(max(0, p.excessTime-toleratedExcessTime)/excessTimePerMiB) << 20

@@ -8,7 +8,7 @@ import (
 )
 
 func TestMemoryLimitFollowsLiveHeap(t *testing.T) {
-	for liveMiB, expectedMiB := range map[int64]int64{4: 52, 24: 52, 32: 54, 40: 66, 48: 86, 64: 134} {
+	for liveMiB, expectedMiB := range map[int64]int64{4: 52, 24: 52, 32: 54, 40: 78, 48: 118, 64: 198} {
 		_, limitBytes := new(collectorPolicy).chooseSettings(heapSample{liveBytes: liveMiB << 20, overheadBytes: 6 << 20})
 		require.Equal(t, expectedMiB<<20, limitBytes, "live heap of %d MiB", liveMiB)
 	}
