@@ -139,6 +139,16 @@ func (p *publisher) handleAcknowledgement(sequence int) {
 type consumer struct {
 	stream
 	receivedCount, acknowledgedCount uint64
+	isStalled                        bool
+}
+
+// setConsumersStalled ends the subscriptions of all consumers, or starts them again.
+func (e *Experiment) setConsumersStalled(isStalled bool) {
+	for _, c := range platform.ListSortedValues(e.consumers) {
+		if c.isStalled = isStalled; c.active != nil {
+			c.activate(c.active)
+		}
+	}
 }
 
 func (e *Experiment) startConsumer(id checker.EndpointID) *consumer {
@@ -154,6 +164,9 @@ func (e *Experiment) startConsumer(id checker.EndpointID) *consumer {
 }
 
 func (c *consumer) subscribe() {
+	if c.isStalled {
+		return
+	}
 	afterSequence, subscribed := c.receivedCount, c.active
 	c.acknowledgedCount = 0
 	c.sendRequest(0, func(target *node.Node) {

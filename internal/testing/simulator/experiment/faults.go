@@ -14,7 +14,7 @@ import (
 
 var simulatedActions = []scenario.Action{
 	scenario.Disconnect, scenario.PowerLoss, scenario.Pause, scenario.Degrade, scenario.FillDisk, scenario.SlowDisk,
-	scenario.LimitCPU, scenario.LoadBurst, scenario.CutBackhaul, scenario.Roam,
+	scenario.LimitCPU, scenario.LoadBurst, scenario.StallConsumer, scenario.CutBackhaul, scenario.Roam,
 }
 
 // fault is a fault that has started.
@@ -31,7 +31,7 @@ func checkFaultSupport(definition scenario.Fault) error {
 		return fmt.Errorf("action %s is not simulated: expected one of %v", definition.Action, simulatedActions)
 	case definition.Return != "" && definition.Return != scenario.IntactDisk:
 		return fmt.Errorf("return %s is not simulated: expected %s", definition.Return, scenario.IntactDisk)
-	case definition.Action == scenario.LoadBurst && !definition.Select.All:
+	case (definition.Action == scenario.LoadBurst || definition.Action == scenario.StallConsumer) && !definition.Select.All:
 		return fmt.Errorf("action %s is simulated only with select.all", definition.Action)
 	case definition.Network.Fades != nil:
 		return fmt.Errorf("network.fades of action %s is not simulated", definition.Action)
@@ -48,6 +48,10 @@ func (e *Experiment) InjectFault(definition scenario.Fault, nodes ...string) {
 	if definition.Action == scenario.LoadBurst {
 		injected.nodes = nil
 		e.SetLoadFactor(e.loadFactor * definition.Factor)
+	}
+	if definition.Action == scenario.StallConsumer {
+		injected.nodes = nil
+		e.setConsumersStalled(true)
 	}
 	if definition.Action.SilencesNode() {
 		e.openOutages(nodes)
@@ -87,6 +91,9 @@ func (e *Experiment) endFault(ended *fault) {
 	ended.period.End = e.World.Now()
 	if ended.Action == scenario.LoadBurst {
 		e.SetLoadFactor(e.loadFactor / ended.Factor)
+	}
+	if ended.Action == scenario.StallConsumer {
+		e.setConsumersStalled(false)
 	}
 	if ended.Action == scenario.CutBackhaul {
 		e.applyLinkFaults()
