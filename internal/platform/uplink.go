@@ -14,6 +14,16 @@ type Uplink struct {
 	MaxBytesPerSecond int64
 	// Backlog is how long the link needs for the unsent ClassUrgent and ClassData messages to peers that acknowledge.
 	Backlog time.Duration
+	// Outbound and Inbound follow the queues of the radio itself, which Backlog does not include.
+	Outbound, Inbound LinkLoad
+}
+
+// LinkLoad describes one direction of the node's own link. On a mesh, that includes its cell.
+type LinkLoad struct {
+	// IsFull means that a queue has stood in the last second, as it does when about 85% of the link are used.
+	IsFull bool
+	// IsSaturated is set when the link has been full for seconds, until it has been below about 70% for as long.
+	IsSaturated bool
 }
 
 // IsBehind reports whether the node offers more than its link carries. Delays are then no evidence against a peer.

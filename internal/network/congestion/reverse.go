@@ -50,6 +50,8 @@ func (r *reverseDelay) measureExcess(sent Timestamp, now time.Time, roundTripTim
 func (p *Path) DiscountReverseDelay(sample time.Duration, sent Timestamp, now time.Time) time.Duration {
 	reverseExcess := p.reverse.measureExcess(sent, now, sample)
 	forwardExcess := max(0, sample-reverseExcess-p.baseline.minRTT)
+	p.uplink.outboundQueue.recordSample(now, forwardExcess, p.uplink.capacity.peakRate)
+	p.uplink.inboundQueue.recordSample(now, reverseExcess, p.uplink.capacity.peakRate)
 	p.reverse.discount = max(0, reverseExcess-min(forwardExcess, maxCountedReverseDelay))
 	return sample - p.reverse.discount
 }

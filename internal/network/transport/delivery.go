@@ -23,6 +23,7 @@ func (t *Transport) MeasureUplink() platform.Uplink {
 			}
 		}
 	}
+	uplink.Outbound, uplink.Inbound = t.scheduler.uplink.MeasureLoad(now)
 	uplink.Backlog = uplink.ComputeSendTime(int64(unsentBytes))
 	return uplink
 }

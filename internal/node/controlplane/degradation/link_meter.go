@@ -1,6 +1,7 @@
 package degradation
 
 import (
+	"slices"
 	"time"
 
 	"furrow.example/furrow/internal/base/backoff"
@@ -9,14 +10,14 @@ import (
 )
 
 const (
-	// A link is full if most samples of a window have fullLinkLag. Below that, its rate would understate its capacity.
+	// A link is full if most samples of a window have a standing queue or fullLinkLag. Below that, its rate would understate its capacity.
 	samplesPerWindow = 10
 	fullLinkLag      = 100 * time.Millisecond
 	// On a mesh that must last for meshFullWindowCount windows, in which a full cell or backhaul link would have been reported.
 	meshFullWindowCount = 10
 	// The link counts as full until fullLinkMemory has passed without such a window.
 	fullLinkMemory = 5 * time.Second
-	// It becomes busy when its mean rate over busyTimeConstant is busyShare of its capacity, and it is slower than others or has been full
+	// It becomes busy when its mean rate over busyTimeConstant is busyShare of its capacity, and it is slower than others, saturated, or has been full
 	// for minFullDuration, which a failover does not cause. It stays so for busyLinkMemory after the last time above idleShare,
 	// and its capacity is forgotten after capacityMemory.
 	busyTimeConstant     = 10 * time.Second
@@ -26,6 +27,8 @@ const (
 	capacityMemory       = time.Hour
 	// A rate is worth a report if it is reportedRateFactor times the recorded one.
 	reportedRateFactor = 1.15
+	// For peakRateMemory, a rate without lag shows that another link is slower. A link with spare capacity seldom has such a peak.
+	peakRateMemory = 30 * time.Second
 	// A link that fills again at less than weakenedRateShare of its capacity has become slower. A fade lowers a rate less.
 	weakenedRateShare = 0.7
 	// A link is slower if another carries minSlowdown times its capacity. A measurement is no more exact.
@@ -49,8 +52,12 @@ type linkMeter struct {
 	first                     sample
 	sampleCount, laggingCount int
 	fullWindowCount           int
+	// isSaturated is platform.LinkLoad.IsSaturated of either direction.
+	isSaturated bool
 	// These are rates of the busier direction, in KiB per second. lagFreeRate is that of the last window, or 0 if it had lag.
-	meanRate, lagFreeRate                        float64
+	// peakRate is the highest since the last window with lag, at peakTime.
+	meanRate, lagFreeRate, peakRate              float64
+	peakTime                                     time.Duration
 	report                                       controlstate.LinkReport
 	startTime, fullStartTime, fullTime, busyTime time.Duration
 	// slowerTime is when IsSlower was set. overloadEndTime is when it can be set again.
@@ -67,7 +74,9 @@ func newLinkMeter(env platform.Env, control Control) linkMeter {
 
 func (l *linkMeter) addSample(own *controlstate.Node, taken sample, answeredLag time.Duration) {
 	threshold := taken.scale.ScaleInterval(fullLinkLag)
-	if answeredLag > threshold && platform.GetExcessQueueDelay(l.env.Network) <= 0 && l.env.Network.InboxDelay() < threshold/2 {
+	link := l.env.Network.MeasureUplink()
+	l.isSaturated = link.Inbound.IsSaturated || link.Outbound.IsSaturated
+	if (answeredLag > threshold || link.Inbound.IsFull || link.Outbound.IsFull) && platform.GetExcessQueueDelay(l.env.Network) <= 0 && l.env.Network.InboxDelay() < threshold/2 {
 		l.laggingCount++
 	}
 	if l.sampleCount++; time.Duration(l.sampleCount)*sampleInterval >= taken.scale.ScaleInterval(samplesPerWindow*sampleInterval) {
@@ -120,8 +129,10 @@ func (l *linkMeter) finishWindow(own *controlstate.Node, taken sample) {
 	duration, sentBytes, receivedBytes := taken.time-l.first.time, taken.sentBytes-l.first.sentBytes, taken.receivedBytes-l.first.receivedBytes
 	rate := float64(max(0, sentBytes, receivedBytes)) / 1024 / duration.Seconds()
 	l.meanRate += (rate - l.meanRate) * min(1, float64(duration)/float64(busyTimeConstant))
-	if l.lagFreeRate = 0; l.laggingCount == 0 && taken.echoLag <= taken.scale.ScaleInterval(fullLinkLag) {
-		l.lagFreeRate = rate
+	if l.laggingCount == 0 && taken.echoLag <= taken.scale.ScaleInterval(fullLinkLag) {
+		l.recordLagFreeWindow(rate)
+	} else {
+		l.lagFreeRate, l.peakRate = 0, 0
 	}
 	sharesFullHop := !l.state.CellReport(own.GetCell()).Equal(controlstate.CellReport{})
 	if l.fullWindowCount++; 4*l.laggingCount < 3*l.sampleCount || rate*1024 < minBusyRate || sharesFullHop || taken.time-l.startTime < busyTimeConstant {
@@ -138,6 +149,17 @@ func (l *linkMeter) finishWindow(own *controlstate.Node, taken sample) {
 		l.report.IsUplinkFull, l.report.IsDownlinkFull = false, false
 	}
 	l.reviewUse()
+}
+
+// recordLagFreeWindow offers an earlier peak only to a lasting overload of another link. A fault of all links would have shown here by then.
+func (l *linkMeter) recordLagFreeWindow(rate float64) {
+	if now := l.env.Clock.Now(); rate > l.peakRate || now-l.peakTime > peakRateMemory {
+		l.peakRate, l.peakTime = rate, now
+	}
+	l.lagFreeRate = rate
+	if slices.ContainsFunc(l.state.LinkReports(), func(other controlstate.LinkReport) bool { return other.IsBusy && other.IsFull() }) {
+		l.lagFreeRate = l.peakRate
+	}
 }
 
 func (l *linkMeter) recordFullWindow(rate float64, isUplink bool) {
@@ -162,7 +184,8 @@ func (l *linkMeter) reviewUse() {
 	if share >= idleShare {
 		l.busyTime = now
 	}
-	isLastingOverload := report.IsFull() && l.fullTime-l.fullStartTime >= l.first.scale.ScaleInterval(minFullDuration) && share >= busyShare
+	isLasting := l.isSaturated || l.fullTime-l.fullStartTime >= l.first.scale.ScaleInterval(minFullDuration)
+	isLastingOverload := report.IsFull() && isLasting && share >= busyShare
 	report.IsBusy = report.CapacityKiBPerSecond > 0 && (isLastingOverload || report.IsBusy && now-l.busyTime < busyLinkMemory)
 	if now-max(l.busyTime, l.fullTime) > capacityMemory {
 		*report = controlstate.LinkReport{Node: report.Node}
