@@ -14,6 +14,10 @@ const (
 	// maxWeightedLoad, in KiB/s, gives equal shares to logs that could each fill a link. Otherwise a larger share would
 	// become a higher usual rate, and that a still larger share.
 	maxWeightedLoad = 256
+	// A backlog counts as at least minBacklogSeconds of the log's baseline rate and minBacklogKiB, because a source does not know
+	// how much its producers hold. maxBacklogKiB keeps the sum of all weights from overflowing.
+	minBacklogSeconds            = 2
+	minBacklogKiB, maxBacklogKiB = 64, 1 << 24
 )
 
 // BacklogDetector records the current period in which a log's send window keeps filling.
@@ -79,14 +83,13 @@ func (s *BacklogShares) GetTotalWeight(now time.Duration) int64 {
 // NewBacklogShares returns the shares of a link without backlogs.
 func NewBacklogShares() BacklogShares { return BacklogShares{claims: map[ident.TaskID]backlogClaim{}} }
 
-// ComputeBacklogWeight returns 0 for a log without a backlog. baselineRate is in KiB/s.
+// ComputeBacklogWeight returns 0 for a log whose window does not limit it, and otherwise its backlog in KiB. baselineRate is in KiB/s.
 //
-// Backlogs are in proportion to the baseline rates, and the weight grows faster than that, so that the largest ones finish
-// first. Many small backlogs use all links of the cluster until their end, while a large one uses only a few.
-func (d *BacklogDetector) ComputeBacklogWeight(baselineRate int64, now time.Duration) int64 {
+// With shares in proportion to the backlogs, all inputs wait equally long, and all backlogs end together. A log whose share
+// is too small for its inputs gets a larger one.
+func (d *BacklogDetector) ComputeBacklogWeight(baselineRate, backlogBytes int64, now time.Duration) int64 {
 	if !d.HasBacklog(now) {
 		return 0
 	}
-	rate := min(max(baselineRate, rateNoise), maxWeightedLoad)
-	return rate * rate
+	return min(max(backlogBytes>>10, minBacklogSeconds*min(baselineRate, maxWeightedLoad), minBacklogKiB), maxBacklogKiB)
 }

@@ -51,6 +51,9 @@ func (e *RateEstimator) GetBaselineRate() (rate int64, isMeasured bool) {
 	return int64(e.baselineRate), e.meanCount > 0
 }
 
+// GetDeficit returns by how much the log is behind its baseline rate, in KiB/s times intervals.
+func (e *RateEstimator) GetDeficit() float64 { return e.deficit }
+
 // ShouldReportRate reports whether rate differs enough from recordedRate to replace it.
 func ShouldReportRate(rate, recordedRate int64) bool {
 	return differsByFactor(float64(rate), float64(recordedRate), reportFactor)

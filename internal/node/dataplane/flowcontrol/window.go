@@ -19,12 +19,18 @@ const (
 	weightedShareTime = 750 * time.Millisecond
 	// windowInterval is the queueing delay that a log may cause beyond that of its share.
 	windowInterval = 100 * time.Millisecond
+	// commitRoundTrips replaces it on a long path. A commit takes that long without any queue if a packet is lost, or a write forwarded.
+	commitRoundTrips = 3
+	// maxFlightTime keeps a queue that lengthens the round trip from enlarging the window without limit.
+	maxFlightTime = 750 * time.Millisecond
 )
 
 // LinkUsage is what decides a log's share of NodeWindowBytes.
 type LinkUsage struct {
 	// LinkBytesPerSecond is the rate of the node's uplink; see ScaleToLink.
 	LinkBytesPerSecond int64
+	// RoundTripTime is that of the most distant follower.
+	RoundTripTime time.Duration
 	// BaselineRate is the log's rate in KiB/s; see RateEstimator.
 	BaselineRate int64
 	// OtherLogsBytes is the uncommitted data of the node's other logs.
@@ -54,8 +60,8 @@ func (u LinkUsage) ComputeWeightedBytes() int64 {
 
 func (u LinkUsage) scale(byteCount int64) int64 { return ScaleToLink(byteCount, u.LinkBytesPerSecond) }
 
-// SendWindow bounds the uncommitted bytes of a log by its share, and what it commits in one windowInterval. A fast link
-// then stays busy, and on a slow one neither the queue nor the tail that a failover must copy grows long.
+// SendWindow bounds the uncommitted bytes of a log by its share, and what it commits in commitRoundTrips or one windowInterval.
+// A fast link then stays busy, and on a slow one neither the queue nor the tail that a failover must copy grows long.
 type SendWindow struct {
 	BacklogDetector
 	// committedBytes spans several intervals. On a full link, a whole window commits at once, which must not count as the
@@ -70,5 +76,6 @@ func (w *SendWindow) RecordCommit(byteCount int64, now time.Duration) {
 
 // ComputeLimitBytes returns the size of the window.
 func (w *SendWindow) ComputeLimitBytes(usage LinkUsage) int64 {
-	return usage.ComputeShareBytes() + min(w.committedBytes.Value()/int64(decay.TimeConstant/windowInterval), maxWindowBytes-maxShareBytes)
+	interval := min(max(windowInterval, commitRoundTrips*usage.RoundTripTime), maxFlightTime)
+	return usage.ComputeShareBytes() + min(w.committedBytes.Value()*interval.Milliseconds()/decay.TimeConstant.Milliseconds(), maxWindowBytes-maxShareBytes)
 }

@@ -38,3 +38,13 @@ func TestWindowQueuesNoLongerOnASlowLink(t *testing.T) {
 		require.InEpsilon(t, computeQueueSeconds(usage), computeQueueSeconds(slow), 0.01)
 	}
 }
+
+func TestWindowCoversTheCommitsInFlightOnALongPath(t *testing.T) {
+	var window SendWindow
+	for now := time.Duration(0); now < 10*time.Second; now += 10 * time.Millisecond {
+		window.RecordCommit(1000, now)
+	}
+	for roundTripTime, expectedBytes := range map[time.Duration]int{time.Millisecond: 10_000, 200 * time.Millisecond: 60_000, 5 * time.Second: 75_000} {
+		require.InEpsilon(t, expectedBytes, window.ComputeLimitBytes(LinkUsage{RoundTripTime: roundTripTime})-maxShareBytes, 0.01)
+	}
+}

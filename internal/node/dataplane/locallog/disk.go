@@ -72,3 +72,9 @@ func (*Log) AddLoad(int64) {}
 
 // DeferRepair does nothing.
 func (*Log) DeferRepair(uint64) {}
+
+// SetInputBacklog does nothing.
+func (*Log) SetInputBacklog(int64) {}
+
+// HasSaturatedLink returns false.
+func (*Log) HasSaturatedLink() bool { return false }

@@ -192,4 +192,5 @@ func (noUpstream) Seek(steplog.InputPositions)               {}
 func (noUpstream) Err() error                                { return nil }
 func (noUpstream) Release(steplog.InputPositions, bool)      {}
 func (noUpstream) SetCheckpointInterval(int64)               {}
+func (noUpstream) CountBacklog() uint64                      { return 0 }
 func (noUpstream) GetReleaseDemand() proxy.ReleaseDemand     { return proxy.ReleaseDemand{} }

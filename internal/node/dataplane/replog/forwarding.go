@@ -2,6 +2,7 @@ package replog
 
 import (
 	"slices"
+	"time"
 
 	"furrow.example/furrow/internal/node/controlplane/detector"
 	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
@@ -14,6 +15,9 @@ import (
 // that follower forwards its writes. On the field radio, that queue takes longer than the additional hop.
 const minForwardingExcessBytes = 96 << 10
 
+// fieldRoundTripTime is that of the field radio under load. A longer path holds more uncommitted bytes without any queue.
+const fieldRoundTripTime = 60 * time.Millisecond
+
 // maxForwarderBytes is the most that a forwarder's node may have uncommitted. A node with more is saturated itself, and
 // the bytes of two saturated nodes on a fast link differ at random by far more than minForwardingExcessBytes.
 const maxForwarderBytes = 2 * flowcontrol.NodeWindowBytes
@@ -23,18 +27,29 @@ const maxForwarderBytes = 2 * flowcontrol.NodeWindowBytes
 //
 // A forwarded write is equivalent to one that the network has delayed, so the choice never affects safety.
 func (l *Log) chooseForwarder() (forwarder, target *follower) {
-	linkRate := l.service.measureLinkRate()
-	minExcessBytes := flowcontrol.ScaleToLink[int64](minForwardingExcessBytes, linkRate)
+	link := l.service.measureLink()
+	minExcessBytes := flowcontrol.ScaleToLink[int64](minForwardingExcessBytes, link.MaxBytesPerSecond)
 	if l.service.uncommittedBytes < minExcessBytes || l.phase != phaseOpen {
 		return nil, nil
 	}
+	if !link.Outbound.IsFull {
+		minExcessBytes = max(minExcessBytes, minExcessBytes*int64(l.env.Network.RoundTripTime(""))/int64(fieldRoundTripTime))
+	}
 	getUncommittedBytes := func(f *follower) int64 { return l.peers.get(f.member.Name).uncommittedBytes }
+	getCost := func(f *follower) int64 { // A change leaves one path idle, and starts the congestion window of another.
+		if f == l.lastForwarder {
+			return getUncommittedBytes(f) - minExcessBytes
+		}
+		return getUncommittedBytes(f)
+	}
 	forwarder, target = l.followers[0], l.followers[1]
-	if getUncommittedBytes(target) <= getUncommittedBytes(forwarder) {
+	if getCost(target) <= getCost(forwarder) {
 		forwarder, target = target, forwarder
 	}
+	l.lastForwarder = forwarder
 	if l.service.uncommittedBytes-getUncommittedBytes(forwarder) < minExcessBytes ||
-		getUncommittedBytes(forwarder) > flowcontrol.ScaleToLink[int64](maxForwarderBytes, linkRate) || !l.allowsForwarding(forwarder) || !l.allowsForwarding(target) {
+		getUncommittedBytes(forwarder) > flowcontrol.ScaleToLink[int64](maxForwarderBytes, link.MaxBytesPerSecond) ||
+		!l.allowsForwarding(forwarder) || !l.allowsForwarding(target) {
 		return nil, nil
 	}
 	return forwarder, target

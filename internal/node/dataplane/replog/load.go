@@ -16,11 +16,20 @@ type loadMeter struct {
 	flowcontrol.RateEstimator
 	isMeasuring bool
 	byteCount   int64
+	// inputBacklogBytes is the last value of SetInputBacklog.
+	inputBacklogBytes int64
 }
 
 // AddLoad counts byteCount towards the log's rate. The caller spreads a checkpoint over the steps that cause it, because
 // in one interval it would look like a high rate, and cause the move of the very task that is most expensive to move.
 func (l *Log) AddLoad(byteCount int64) { l.load.byteCount += byteCount }
+
+// SetInputBacklog records how much the task would append for the inputs that wait in its upstream logs.
+// Its growth counts towards the log's rate, which thus follows the inputs even while the window limits the log.
+func (l *Log) SetInputBacklog(byteCount int64) {
+	l.AddLoad(byteCount - l.load.inputBacklogBytes)
+	l.load.inputBacklogBytes = byteCount
+}
 
 // getLoad returns the log's baseline rate in KiB/s. Before this owner has measured it, that is the recorded one.
 func (l *Log) getLoad() int64 {
@@ -65,8 +74,8 @@ func (l *Log) finishLoadInterval() {
 		if _, isMeasured := meter.GetBaselineRate(); !isMeasured {
 			meter.RateEstimator = flowcontrol.NewRateEstimator(l.getRecordedLoad())
 		}
-		rate := min(float64(meter.byteCount)/1024/loadInterval.Seconds(), controlstate.MaxLoad)
-		meter.AddInterval(rate, l.IsDiskPressured() || l.window.HasBacklog(l.env.Clock.Now()))
+		rate := min(float64(max(0, meter.byteCount))/1024/loadInterval.Seconds(), controlstate.MaxLoad)
+		meter.AddInterval(rate, l.IsDiskPressured() || meter.inputBacklogBytes == 0 && l.window.HasBacklog(l.env.Clock.Now()))
 	}
 	meter.isMeasuring, meter.byteCount = l.phase == phaseOpen, 0
 }

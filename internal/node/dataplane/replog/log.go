@@ -48,6 +48,8 @@ type Log struct {
 
 	// followers has two elements from phasePublishing on. Before that it holds any number of candidates.
 	followers []*follower
+	// lastForwarder is the follower that chooseForwarder has last preferred, or nil.
+	lastForwarder *follower
 	// formerFollowers have been replaced in manifests that may not be durable.
 	formerFollowers []*follower
 	// anticipation is nil unless a follower was replaced whose verdict is imminent.

@@ -44,6 +44,8 @@ type peer struct {
 	followedBacklogWeight int64
 	// saturationTime is when uncommittedBytes last filled the window of the node.
 	saturationTime time.Duration
+	// isDownlinkSaturated is the node's last report of platform.LinkLoad.IsSaturated.
+	isDownlinkSaturated bool
 	// lag is the node's last report of platform.MeasureLag.
 	lag time.Duration
 	// answerTime is when the node last showed that both directions of its link and its disk work.
@@ -121,6 +123,7 @@ func (t *peerTable) observeBatch(from ident.Member, batch *replogpb.Batch, linkB
 	if sender.uncommittedBytes >= flowcontrol.ScaleToLink[int64](flowcontrol.NodeWindowBytes, linkBytesPerSecond) {
 		sender.saturationTime = sender.usageTime
 	}
+	sender.isDownlinkSaturated = batch.IsDownlinkSaturated
 	sender.lag = time.Duration(batch.LagMilliseconds) * time.Millisecond
 	return hasChanged
 }

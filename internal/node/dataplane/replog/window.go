@@ -31,21 +31,33 @@ func (l *Log) measureLinkUsage() flowcontrol.LinkUsage {
 		IsDiskPressured:    l.IsDiskPressured(),
 	}
 	for _, f := range l.followers {
+		usage.RoundTripTime = max(usage.RoundTripTime, l.env.Network.RoundTripTime(f.member.Name))
 		usage.TotalBacklogWeight = max(usage.TotalBacklogWeight, l.peers.get(f.member.Name).followedBacklogWeight)
 	}
 	return usage
 }
 
+// getBacklogWeight counts the inputs in upstream logs or, if that is more, what the log has lost against its usual rate.
 func (l *Log) getBacklogWeight() int64 {
-	return l.window.ComputeBacklogWeight(l.getLoad(), l.env.Clock.Now())
+	deficitBytes := int64(l.load.GetDeficit()*loadInterval.Seconds()) << 10
+	return l.window.ComputeBacklogWeight(l.getLoad(), max(l.load.inputBacklogBytes, deficitBytes), l.env.Clock.Now())
 }
 
-// measureLinkRate returns the rate of the uplink in bytes per second. Each step asks, so it is measured once per round trip or so.
-func (s *Service) measureLinkRate() int64 {
-	if now := s.env.Clock.Now(); s.linkBytesPerSecond == 0 || now-s.linkRateTime >= replyMargin {
-		s.linkBytesPerSecond, s.linkRateTime = s.env.Network.MeasureUplink().MaxBytesPerSecond, now
+// measureLink describes this node's link. Each step asks, so it is measured once per round trip or so.
+func (s *Service) measureLink() platform.Uplink {
+	if now := s.env.Clock.Now(); s.link.MaxBytesPerSecond == 0 || now-s.linkTime >= replyMargin {
+		s.link, s.linkTime = s.env.Network.MeasureUplink(), now
 	}
-	return s.linkBytesPerSecond
+	return s.link
+}
+
+// measureLinkRate returns the rate of the uplink in bytes per second.
+func (s *Service) measureLinkRate() int64 { return s.measureLink().MaxBytesPerSecond }
+
+// HasSaturatedLink reports whether this node's uplink or the downlink of a follower has had no headroom for seconds.
+func (l *Log) HasSaturatedLink() bool {
+	return l.service.measureLink().Outbound.IsSaturated ||
+		slices.ContainsFunc(l.followers, func(f *follower) bool { return l.peers.get(f.member.Name).isDownlinkSaturated })
 }
 
 // IsLagging reports whether this node or a follower is short of CPU time. Each write then costs time that others wait for.

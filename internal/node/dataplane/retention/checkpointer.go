@@ -3,6 +3,7 @@ package retention
 import (
 	"time"
 
+	"furrow.example/furrow/internal/node/dataplane/proxy"
 	"furrow.example/furrow/internal/node/dataplane/replay"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
@@ -14,6 +15,9 @@ const (
 	// minIntervalBytes. A larger factor saves radio bytes, and lengthens the transfer of inputs in a failover.
 	intervalFactor   = 3
 	minIntervalBytes = 128 << 10
+	// On a saturated link, the interval is saturatedIntervalFactor times as long. The backlog that checkpoints would add
+	// delays a failover more than the longer replay does.
+	saturatedIntervalFactor = 3
 	// What the link carries in minIntervalSendTime replaces minIntervalBytes if it is less.
 	minIntervalSendTime = 125 * time.Millisecond
 	// minEmptyIntervalBytes replaces minIntervalBytes for the disk space of empty records, which no quota counts.
@@ -44,6 +48,14 @@ func GetIntervalBytes(checkpointBytes int64) int64 {
 func (c *Controller) getLinkIntervalBytes() int64 {
 	linkBytes := int64(float64(c.Env.Network.MeasureUplink().BytesPerSecond) * minIntervalSendTime.Seconds())
 	return max(min(minIntervalBytes, linkBytes), intervalFactor*c.checkpointBytes)
+}
+
+// extendInterval returns the interval that replaces usualBytes while a link of the log is saturated. A standby can still prefetch it.
+func (c *Controller) extendInterval(usualBytes int64) int64 {
+	if !c.Log.HasSaturatedLink() || c.Log.IsDiskPressured() {
+		return usualBytes
+	}
+	return max(usualBytes, min(saturatedIntervalFactor*usualBytes, proxy.InboxBytes))
 }
 
 // checkpointer is the state with which a Controller decides when a task needs a checkpoint, and writes its snapshot in
@@ -104,8 +116,8 @@ func (c *Controller) IsCheckpointDue(backlog replay.Backlog) bool {
 	if !allowsTrim && backlog.InputBytes < interval && c.Log.MeasureDiskSpace().QuotaBytes <= 0 && !c.IsLogEmpty() {
 		return false
 	}
-	logBytes := c.Appender.BytesSinceCheckpoint()
-	if c.checkNewStandby(backlog, logBytes) || logBytes >= interval || c.IsBlocked() && logBytes > 0 && allowsTrim {
+	logBytes, extendedInterval := c.Appender.BytesSinceCheckpoint(), c.extendInterval(interval)
+	if c.checkNewStandby(backlog, logBytes) || logBytes >= extendedInterval || c.IsBlocked() && logBytes > 0 && allowsTrim {
 		return true
 	}
 	if allowsTrim && c.Appender.CountEmptyRecordBytes() >= max(minEmptyIntervalBytes, intervalFactor*c.checkpointBytes) {
@@ -115,10 +127,10 @@ func (c *Controller) IsCheckpointDue(backlog replay.Backlog) bool {
 		return false
 	}
 	demand := c.Inbox.GetReleaseDemand()
-	return backlog.InputBytes >= interval || backlog.HandlerTime >= c.getMaxReplayTime() ||
+	return backlog.InputBytes >= extendedInterval || backlog.HandlerTime >= c.getMaxReplayTime() ||
 		demand.IsBlocked ||
 		demand.IsDiskFilling && allowsTrim && backlog.InputBytes >= interval*3/4 ||
-		demand.RetainedBytes >= retentionFactor*interval
+		demand.RetainedBytes >= retentionFactor*extendedInterval
 }
 
 func (c *Controller) getMaxReplayTime() time.Duration {

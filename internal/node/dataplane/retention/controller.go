@@ -23,7 +23,9 @@ type Log interface {
 
 	HasCheckpointCapacity() bool
 	CountFreeWindowBytes() int64
+	HasSaturatedLink() bool
 	AddLoad(byteCount int64)
+	SetInputBacklog(byteCount int64)
 
 	MeasureDiskSpace() replog.DiskSpace
 	IsDiskPressured() bool
@@ -37,6 +39,7 @@ type Log interface {
 
 // Inbox is the part of proxy.Inbox through which upstream logs learn what they may trim.
 type Inbox interface {
+	CountBacklog() uint64
 	GetReleaseDemand() proxy.ReleaseDemand
 	Release(positions steplog.InputPositions, isUrgent bool)
 	SetCheckpointInterval(byteCount int64)
@@ -87,8 +90,9 @@ func (c *Controller) ReleaseAfterCommit(checkpointIndex uint64, inputs steplog.I
 	})
 }
 
-// AddBatch follows the append of steps that have inputs of inputBytes, and records of loggedBytes.
-func (c *Controller) AddBatch(inputBytes, loggedBytes int) {
+// AddBatch follows the append of stepCount steps that have inputs of inputBytes, and records of loggedBytes.
+func (c *Controller) AddBatch(stepCount, inputBytes, loggedBytes int) {
+	c.Log.SetInputBacklog(int64(c.Inbox.CountBacklog()) * int64(loggedBytes/stepCount))
 	c.stepBytes, c.lastBatchIndex = c.stepBytes+int64(loggedBytes), c.Log.LastIndex()
 	c.Log.AddLoad(int64(loggedBytes) + c.computeAmortizedBytes(max(inputBytes, loggedBytes)))
 }

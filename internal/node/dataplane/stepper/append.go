@@ -125,7 +125,7 @@ func (m *Machine) appendBatch(batch []*Step, handlerTime time.Duration) {
 
 func (m *Machine) finishBatch(batch []*Step, handlerTime time.Duration, inputBytes, loggedBytes int) {
 	m.Throttle.FinishBatch()
-	m.Retention.AddBatch(inputBytes, loggedBytes)
+	m.Retention.AddBatch(len(batch), inputBytes, loggedBytes)
 	m.sizer.addBatch(batch, handlerTime, loggedBytes, m.inputs.isInTimerRound)
 	if slices.ContainsFunc(batch, func(pending *Step) bool { return pending.hasDeadLetter }) {
 		m.OnDeadLetter()

@@ -66,6 +66,16 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x50
 	}
+	if m.IsDownlinkSaturated {
+		i--
+		if m.IsDownlinkSaturated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.FollowedBacklogWeight != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FollowedBacklogWeight))
 		i--
@@ -2015,6 +2025,9 @@ func (m *Batch) SizeVT() (n int) {
 	if m.FollowedBacklogWeight != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FollowedBacklogWeight))
 	}
+	if m.IsDownlinkSaturated {
+		n += 2
+	}
 	if m.LogCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogCount))
 	}
@@ -2958,6 +2971,26 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDownlinkSaturated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDownlinkSaturated = bool(v != 0)
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LogCount", wireType)
