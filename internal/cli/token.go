@@ -60,7 +60,7 @@ func newCreateTokenCommand() *cobra.Command {
 				command.PrintErrln("It reads status, definitions and logs. To consume results too, create one with --consumer NAME.")
 			}
 			if pki.Role(role) == pki.RolePublish && len(producerPrefixes) == 0 {
-				command.PrintErrln("It may use any producer name, also that of another device. For one device, create one with --producer PREFIX.")
+				command.PrintErrln("It may use any producer name that no other token has used first. If it replaces a token, revoke that to pass on its names.")
 			}
 			return err
 		},

@@ -3,7 +3,6 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
-	"net/http"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/encoding/protojson"
 
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 	"furrow.example/furrow/proto/furrow/v1/furrowv1connect"
@@ -267,12 +265,9 @@ func (f *upgradeFixture) checkConsumersAfterRescale() {
 	f.upgraded.waitUntilHealthy("scaled")
 	f.upgraded.runCommand(fmt.Sprintf(scaledPipeline, 2), "pipeline", "update", "-")
 	f.old.runCommand("after\n", "publish", "scaled")
-	token := f.old.createToken("admin")
-	var pipeline furrowv1.Pipeline
-	require.NoError(t, protojson.Unmarshal([]byte(f.old.postJSON(token, "GetPipeline", `{"name": "scaled", "confirm": true}`, http.StatusOK)), &pipeline))
 	stream := furrowv1connect.NewFurrowServiceClient(f.old.newHTTPClient(), "https://"+f.old.nodes[0].APIAddress).ConsumeStream(t.Context())
-	stream.RequestHeader().Set("Authorization", "Bearer "+token)
-	task := &furrowv1.TaskReference{PipelineId: pipeline.GetId(), Stage: "last"}
+	stream.RequestHeader().Set("Authorization", "Bearer "+f.old.createToken("admin"))
+	task := &furrowv1.TaskReference{PipelineId: f.old.getPipelineID("scaled"), Stage: "last"}
 	require.NoError(t, stream.Send(&furrowv1.ConsumeStreamRequest{Task: task, Consumer: "test"}))
 	_, err := stream.Receive()
 	require.Regexp(t, "CONFLICT.*upgrade the client", err)

@@ -54,6 +54,7 @@ type server struct {
 
 	routePusher    routePusher
 	pipelineReads  pipelineReads
+	claims         claimCache
 	footprints     placement.FootprintChecker
 	footprintMutex sync.Mutex
 }

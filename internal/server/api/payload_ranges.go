@@ -38,6 +38,9 @@ func (s *server) StagePayload(
 		return nil, err
 	}
 	id, added := tasks[task.SelectPartition(request.Msg.GetKey(), len(tasks))], decodeRange(request.Msg.GetProducer(), request.Msg.GetRange())
+	if err := s.claimProducer(ctx, id, added.Producer, true); err != nil {
+		return nil, err
+	}
 	return s.stageParts(ctx, added, func(part gateway.PayloadRange, done func(int, error)) func() {
 		return s.node.Gateway.StageRange(id, part, done)
 	})
@@ -47,6 +50,7 @@ func (s *server) StageSpoolPayload(
 	ctx context.Context, request *connect.Request[furrowv1.StagePayloadRequest],
 ) (*connect.Response[furrowv1.StagePayloadResponse], error) {
 	target := spool.Request{Pipeline: request.Msg.GetPipeline(), Producer: request.Msg.GetProducer(), PreviousHash: new(request.Msg.GetPreviousHash())}
+	target.Claim = buildClaim(ctx, target.Producer)
 	if err := cmp.Or(authorizeProducer(ctx, target.Producer), wire.ValidateMessage(request.Msg.GetKey(), 0)); err != nil {
 		return nil, err
 	}

@@ -68,6 +68,9 @@ func (s *server) Publish(
 			if isAnonymous {
 				return s.publishAnonymously(ctx, id, producer, batch)
 			}
+			if err := s.claimProducer(ctx, id, producer, request.Msg.GetRunId() != 0); err != nil {
+				return err
+			}
 			position, err := s.publishBatch(ctx, id, producer, request.Msg.GetRunId(), firstSequence, request.Msg.PreviousHash, batch)
 			response.Position = encodePosition(position)
 			return err
@@ -143,12 +146,6 @@ func (s *server) findRequestStart(ctx context.Context, id ident.TaskID, producer
 func (s *server) getProducerPosition(ctx context.Context, id ident.TaskID, producer string) (gateway.ProducerPosition, error) {
 	return awaitResult(ctx, s, func(done func(gateway.ProducerPosition, error)) func() {
 		return s.node.Gateway.GetProducerPosition(id, producer, done)
-	})
-}
-
-func (s *server) getProducerRun(ctx context.Context, id ident.TaskID, producer string, minRunID uint64) (gateway.ProducerRun, error) {
-	return awaitResult(ctx, s, func(done func(gateway.ProducerRun, error)) func() {
-		return s.node.Gateway.GetProducerRun(id, producer, minRunID, done)
 	})
 }
 
@@ -308,6 +305,13 @@ func (s *server) ForgetProducer(
 	tasks = slices.DeleteFunc(tasks, func(id ident.TaskID) bool {
 		return !slices.Contains(request.Msg.GetPartitions(), uint32(id.Partition()))
 	})
+	group, claimCtx := errgroup.WithContext(ctx)
+	for _, id := range tasks {
+		group.Go(func() error { return s.claimProducer(claimCtx, id, producer, true) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
 	return buildResponse(&furrowv1.ForgetProducerResponse{}, s.loop.Call(ctx, func() {
 		for _, id := range tasks {
 			s.node.Gateway.ForgetProducer(id, producer)

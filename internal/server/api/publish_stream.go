@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 
 	"connectrpc.com/connect"
@@ -33,6 +34,8 @@ type publishSession struct {
 
 	receivedSequence atomic.Uint64
 	committed        atomic.Pointer[committedBatch]
+	// claimProducer belongs to the receiver. It runs with the first request, so that an idle stream is ready for a failover.
+	claimProducer func() error
 	// sentSequence belongs to the sender.
 	sentSequence uint64
 	// cancels belongs to the event loop, and is nil once the stream has ended.
@@ -76,6 +79,7 @@ func (s *server) PublishStream(
 		rangeWindow:    semaphore.NewWeighted(gateway.UploadWindowBytes),
 		cancels:        map[*furrowv1.PublishStreamRequest]func(){},
 	}
+	p.claimProducer = sync.OnceValue(func() error { return s.claimProducer(p.ctx, task, p.producer, p.runID != 0) })
 	p.committed.Store(&committedBatch{})
 	s.loop.Post(func() { s.routePusher.addTracker(p.routes) })
 	defer s.loop.Post(func() {
@@ -86,6 +90,9 @@ func (s *server) PublishStream(
 }
 
 func (p *publishSession) handleRequest(request *furrowv1.PublishStreamRequest) error {
+	if err := p.claimProducer(); err != nil {
+		return err
+	}
 	if request.GetRange() != nil && len(request.GetMessages()) > 0 {
 		return errcode.New(errcode.InvalidArgument, "the request has both range and messages")
 	} else if request.GetRange() != nil {

@@ -57,6 +57,7 @@ func decodeSpoolRequest(ctx context.Context, request *furrowv1.SpoolRequest) (de
 	if decoded.Producer == "" && decoded.FirstSequence == 0 && decoded.MinSpooledCount == 0 {
 		decoded.Producer, decoded.FirstSequence, decoded.IsFinal, decoded.IsAnonymous = wire.DrawProducerName(), 1, true, true
 	}
+	decoded.Claim = buildClaim(ctx, decoded.Producer)
 	if err = authorizeProducer(ctx, decoded.Producer); err == nil && len(request.GetMessages()) > 0 {
 		decoded.Messages, err = decodeMessages(decoded.FirstSequence, request.GetMessages())
 	}

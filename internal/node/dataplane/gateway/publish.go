@@ -288,13 +288,31 @@ type ProducerRun struct {
 
 // GetProducerRun is GetProducerPosition after the task has ended the producer's runs with ids below minRunID.
 func (g *Gateway) GetProducerRun(id ident.TaskID, producer string, minRunID uint64, done func(ProducerRun, error)) (cancel func()) {
+	return g.ClaimProducerRun(id, producer, minRunID, nil, done)
+}
+
+// ClaimProducerRun is GetProducerRun after the task has accepted claim. That may be nil, and is ignored below protocol version 4.
+func (g *Gateway) ClaimProducerRun(id ident.TaskID, producer string, minRunID uint64, claim *proxypb.ProducerClaim, done func(ProducerRun, error)) (cancel func()) {
 	content := &proxypb.Request{MinRunId: minRunID, Operation: &proxypb.Request_GetProducer{GetProducer: producer}}
+	if g.control.State().HasProtocol4() {
+		content.Claim = claim
+	}
 	return g.sendRequest(id, content, func(reply *proxypb.Reply, err error) {
 		done(ProducerRun{
 			Position: decodePosition(reply), ID: reply.GetNextIndex(), MaxDeletedID: reply.GetMaxDeletedRunId(), Spool: reply.GetProducer(),
 			ReleasedCount: reply.GetReleasedCount(),
 		}, err)
 	})
+}
+
+// ClaimProducer asks the task to accept claim. Below protocol version 4, it calls done at once.
+func (g *Gateway) ClaimProducer(id ident.TaskID, producer string, claim *proxypb.ProducerClaim, done func(error)) (cancel func()) {
+	if !g.control.State().HasProtocol4() {
+		done(nil)
+		return func() {}
+	}
+	content := &proxypb.Request{Claim: claim, Operation: &proxypb.Request_ClaimProducer{ClaimProducer: producer}}
+	return g.sendRequest(id, content, func(_ *proxypb.Reply, err error) { done(err) })
 }
 
 // ReadNextIndex returns a log index that no producer or cursor of the task has started after.

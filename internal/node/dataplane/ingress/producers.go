@@ -6,6 +6,7 @@ import (
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/producerclaim"
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
 	"furrow.example/furrow/internal/node/dataplane/request"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
@@ -53,11 +54,41 @@ func (p *ProducerTable) getProducer(c *request.Call, name string) {
 			return
 		}
 	}
+	if _, err := p.bindToken(c, name); err != nil {
+		c.FailIfOwner(err)
+		return
+	}
 	minRunID := min(c.Request.MinRunId, p.Appender.GetNextIndex())
 	if minRunID > p.Appender.State().GetProducerFence(name).GetMinRunId() {
 		p.Appender.Append(&steplogpb.Record{ProducerFences: []*steplogpb.ProducerFence{{Name: name, MinRunId: minRunID}}})
 	}
 	p.reportAcceptedPosition(c, name)
+}
+
+// claimProducer commits nothing if the claim leaves the binding unchanged.
+func (p *ProducerTable) claimProducer(c *request.Call, name string) {
+	switch isAppended, err := p.bindToken(c, name); {
+	case err != nil:
+		c.FailIfOwner(err)
+	case isAppended:
+		c.CompleteAfterCommit()
+	default:
+		c.Complete(&proxypb.Reply{})
+	}
+}
+
+// bindToken applies the claim of c, if it has one.
+func (p *ProducerTable) bindToken(c *request.Call, name string) (isAppended bool, _ error) {
+	boundID := p.Appender.State().GetProducerToken(name)
+	tokenID, err := producerclaim.SelectToken(p.Env.Control.State(), name, boundID, c.Request.Claim)
+	if err != nil || tokenID == boundID {
+		return false, err
+	}
+	if err := p.CheckSpace(name); err != nil {
+		return false, err
+	}
+	p.Appender.Append(&steplogpb.Record{ProducerToken: &steplogpb.ProducerToken{Name: name, TokenId: tokenID}})
+	return true, nil
 }
 
 // checkProducerFence returns an error if the run of publish has been ended.

@@ -62,6 +62,8 @@ func (p *ProducerTable) Execute(c *request.Call) bool {
 		p.stageRange(c, operation.StageRange)
 	case *proxypb.Request_GetProducer:
 		p.getProducer(c, operation.GetProducer)
+	case *proxypb.Request_ClaimProducer:
+		p.claimProducer(c, operation.ClaimProducer)
 	case *proxypb.Request_ForgetProducer:
 		p.forgetQueued(operation.ForgetProducer)
 		p.Appender.Append(&steplogpb.Record{ForgottenProducer: operation.ForgetProducer})

@@ -126,7 +126,7 @@ func (c *Call) getByteCounter() *int {
 	switch request := c.Request; {
 	case request.GetPublish() != nil:
 		return &c.server.publishBytes
-	case request.GetGetProducer() != "":
+	case request.GetGetProducer() != "" || request.GetClaimProducer() != "":
 		return &c.server.positionBytes
 	case request.GetOpenCursor() != nil || request.GetSetCursor() != nil && !request.GetSetCursor().IsDeleted:
 		return &c.server.consumerBytes

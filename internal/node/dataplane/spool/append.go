@@ -51,6 +51,8 @@ type Request struct {
 	IsAnonymous bool
 	// RunID, if not 0, identifies the run of the producer. See runTable.
 	RunID uint64
+	// Claim may be nil.
+	Claim *proxypb.ProducerClaim
 }
 
 // Position describes the messages of one producer in a spool.
@@ -101,6 +103,10 @@ func (s *Service) appendMessages(request Request) (_ Position, err error) {
 	if open != nil {
 		producer = open.producers[request.Producer]
 	}
+	tokenID, err := s.selectToken(request)
+	if err != nil {
+		return Position{}, err
+	}
 	mayBeRetry, err := s.runs.checkRequest(request, producer != nil)
 	if err != nil {
 		return Position{}, err
@@ -137,6 +143,10 @@ func (s *Service) appendMessages(request Request) (_ Position, err error) {
 	}
 	if len(batches) > 0 {
 		producer = s.ensureOpenSpool(request).appendBatches(batches, isRepeating)
+	}
+	if producer != nil && producer.TokenId != tokenID {
+		producer.TokenId = tokenID
+		s.ensureOpenSpool(request).writeProducer(producer)
 	}
 	if request.IsFinal && producer != nil {
 		s.ensureOpenSpool(request).finishProducer(producer)

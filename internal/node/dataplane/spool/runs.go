@@ -1,6 +1,9 @@
 package spool
 
-import "furrow.example/furrow/errcode"
+import (
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/node/dataplane/producerclaim"
+)
 
 // minRetainedRunCount is the least number of later producers for which a run is remembered.
 const minRetainedRunCount = 1 << 16
@@ -16,6 +19,15 @@ type run struct {
 	id uint64
 	// hasEnded means that the spool has evicted the producer, so a late copy of its first request would look like a new one's.
 	hasEnded bool
+}
+
+// selectToken returns the id of the token to which the name of request's producer is bound once the spool has that.
+func (s *Service) selectToken(request Request) (string, error) {
+	boundID := ""
+	if open := s.findOpenSpool(request.PipelineID, request.Stage); open != nil {
+		boundID = open.producers[request.Producer].GetTokenId()
+	}
+	return producerclaim.SelectToken(s.control.State(), request.Producer, boundID, request.Claim)
 }
 
 // checkRequest refuses messages whose run another has overtaken with its read of the position, or may have ended. mayBeRetry

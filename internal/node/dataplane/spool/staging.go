@@ -66,6 +66,9 @@ func (s *Service) StageRange(request Request, key string, added gateway.PayloadR
 
 // findStaging replaces the producer's staging if that belongs to another message.
 func (s *Service) findStaging(request Request, key string, added gateway.PayloadRange) (*staging, error) {
+	if _, err := s.selectToken(request); err != nil {
+		return nil, err
+	}
 	if err := s.gateway.CheckRange(added); err != nil {
 		return nil, err
 	}

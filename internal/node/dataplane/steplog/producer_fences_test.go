@@ -28,6 +28,17 @@ func TestCheckpointKeepsIdentitiesOfProducersAndCursors(t *testing.T) {
 	require.EqualValues(t, 3, state.GetNextIncarnation("other"))
 }
 
+func TestOtherNamesDoNotEvictTheTokenOfAProducer(t *testing.T) {
+	state := decodeState(nil)
+	state.producers.applyMessage(&steplogpb.Producer{Name: "0", Sequence: 1}, 0, 1)
+	for index := range maxProducerTokens + 1 {
+		state.producers.applyTokens(&steplogpb.Record{ProducerToken: &steplogpb.ProducerToken{Name: fmt.Sprint(index), TokenId: "token"}})
+	}
+	state = decodeState(state.encode())
+	require.Equal(t, "token", state.GetProducerToken("0"))
+	require.Len(t, state.producers.tokens, 2)
+}
+
 func TestCheckpointKeepsEvictedRunIDs(t *testing.T) {
 	state := decodeState(nil)
 	for index := range uint64(maxForgottenProducers + 5) {

@@ -20,6 +20,7 @@ type producerTable struct {
 	forgotten  []string
 	hasDeleted bool
 	fences     fenceTable
+	tokens     map[string]*steplogpb.ProducerToken
 	// maxEvictedRunID bounds the ids of all runs of the evicted producers.
 	maxEvictedRunID uint64
 }
@@ -52,6 +53,7 @@ func decodeProducers(encoded *steplogpb.State) producerTable {
 		table.storeProducer(producer, producer.UnixSeconds)
 	}
 	table.fences = fenceTable{indexValues(encoded.GetProducerFences(), (*steplogpb.ProducerFence).GetName), encoded.GetMaxEvictedIncarnation()}
+	table.tokens = indexValues(encoded.GetProducerTokens(), (*steplogpb.ProducerToken).GetName)
 	table.maxEvictedRunID = encoded.GetMaxEvictedRunId()
 	return table
 }

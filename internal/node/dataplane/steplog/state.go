@@ -141,6 +141,7 @@ func (s *State) apply(record Record) {
 	s.importPhase = cmp.Or(record.ImportPhase, s.importPhase)
 	s.minRevision = max(s.minRevision, record.MinRevision)
 	s.producers.fences.raiseFences(record.ProducerFences)
+	s.producers.applyTokens(record.Record)
 	s.timers.advanceClock(record.ElapsedNanoseconds)
 	switch {
 	case record.Step != nil:

@@ -17,6 +17,7 @@ func (s *State) encode() *steplogpb.State {
 		ForgottenProducers:    slices.Clone(s.producers.forgotten),
 		HasDeletedProducers:   s.producers.hasDeleted,
 		ProducerFences:        platform.ListSortedValues(s.producers.fences.byName),
+		ProducerTokens:        platform.ListSortedValues(s.producers.tokens),
 		MaxEvictedIncarnation: s.producers.fences.maxEvictedIncarnation,
 		MaxEvictedRunId:       s.producers.maxEvictedRunID,
 		Timers:                s.ListTimers(),

@@ -1055,6 +1055,8 @@ type Request struct {
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// With get_producer: the task first refuses the producer's runs with lower ids.
 	MinRunId uint64 `protobuf:"varint,22,opt,name=min_run_id,json=minRunId,proto3" json:"min_run_id,omitempty"`
+	// With get_producer or claim_producer, from protocol version 4. The request fails if the task refuses it.
+	Claim *ProducerClaim `protobuf:"bytes,190,opt,name=claim,proto3" json:"claim,omitempty"`
 	// With a deletion of producers or of a cursor: if not 0, a Reply.next_index. What was created later is not deleted.
 	// With open_cursor or an acknowledgement: if not 0, a Reply.cursor_index. The request fails once that cursor is deleted.
 	MaxStartIndex uint64 `protobuf:"varint,23,opt,name=max_start_index,json=maxStartIndex,proto3" json:"max_start_index,omitempty"`
@@ -1065,6 +1067,7 @@ type Request struct {
 	//	*Request_Publish
 	//	*Request_GetProducer
 	//	*Request_ForgetProducer
+	//	*Request_ClaimProducer
 	//	*Request_OpenCursor
 	//	*Request_SetCursor
 	//	*Request_ListProducersAfter
@@ -1121,6 +1124,13 @@ func (x *Request) GetMinRunId() uint64 {
 	return 0
 }
 
+func (x *Request) GetClaim() *ProducerClaim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
 func (x *Request) GetMaxStartIndex() uint64 {
 	if x != nil {
 		return x.MaxStartIndex
@@ -1164,6 +1174,15 @@ func (x *Request) GetForgetProducer() string {
 	if x != nil {
 		if x, ok := x.Operation.(*Request_ForgetProducer); ok {
 			return x.ForgetProducer
+		}
+	}
+	return ""
+}
+
+func (x *Request) GetClaimProducer() string {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_ClaimProducer); ok {
+			return x.ClaimProducer
 		}
 	}
 	return ""
@@ -1248,6 +1267,11 @@ type Request_ForgetProducer struct {
 	ForgetProducer string `protobuf:"bytes,4,opt,name=forget_producer,json=forgetProducer,proto3,oneof"`
 }
 
+type Request_ClaimProducer struct {
+	// From protocol version 4. Unlike get_producer, it waits for no message.
+	ClaimProducer string `protobuf:"bytes,191,opt,name=claim_producer,json=claimProducer,proto3,oneof"`
+}
+
 type Request_OpenCursor struct {
 	OpenCursor *OpenCursor `protobuf:"bytes,5,opt,name=open_cursor,json=openCursor,proto3,oneof"`
 }
@@ -1285,6 +1309,8 @@ func (*Request_GetProducer) isRequest_Operation() {}
 
 func (*Request_ForgetProducer) isRequest_Operation() {}
 
+func (*Request_ClaimProducer) isRequest_Operation() {}
+
 func (*Request_OpenCursor) isRequest_Operation() {}
 
 func (*Request_SetCursor) isRequest_Operation() {}
@@ -1299,6 +1325,60 @@ func (*Request_WriteState) isRequest_Operation() {}
 
 func (*Request_StageRange) isRequest_Operation() {}
 
+// ProducerClaim asks to bind a producer's name to an API token, unless it is bound to another that is not revoked.
+type ProducerClaim struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	TokenId string                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	// The token has no other right to the name, so it is refused while the name is bound to another.
+	NeedsBinding  bool `protobuf:"varint,2,opt,name=needs_binding,json=needsBinding,proto3" json:"needs_binding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProducerClaim) Reset() {
+	*x = ProducerClaim{}
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProducerClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProducerClaim) ProtoMessage() {}
+
+func (x *ProducerClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProducerClaim.ProtoReflect.Descriptor instead.
+func (*ProducerClaim) Descriptor() ([]byte, []int) {
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ProducerClaim) GetTokenId() string {
+	if x != nil {
+		return x.TokenId
+	}
+	return ""
+}
+
+func (x *ProducerClaim) GetNeedsBinding() bool {
+	if x != nil {
+		return x.NeedsBinding
+	}
+	return false
+}
+
 // DeleteProducers deletes the positions of producers. The reply has those that existed.
 type DeleteProducers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1309,7 +1389,7 @@ type DeleteProducers struct {
 
 func (x *DeleteProducers) Reset() {
 	*x = DeleteProducers{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[11]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1401,7 @@ func (x *DeleteProducers) String() string {
 func (*DeleteProducers) ProtoMessage() {}
 
 func (x *DeleteProducers) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[11]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1414,7 @@ func (x *DeleteProducers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteProducers.ProtoReflect.Descriptor instead.
 func (*DeleteProducers) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{11}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DeleteProducers) GetNames() []string {
@@ -1357,7 +1437,7 @@ type StateRequest struct {
 
 func (x *StateRequest) Reset() {
 	*x = StateRequest{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[12]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1449,7 @@ func (x *StateRequest) String() string {
 func (*StateRequest) ProtoMessage() {}
 
 func (x *StateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[12]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1462,7 @@ func (x *StateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateRequest.ProtoReflect.Descriptor instead.
 func (*StateRequest) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{12}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StateRequest) GetTransferId() uint64 {
@@ -1435,7 +1515,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[13]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1527,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[13]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1540,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{13}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Publish) GetProducer() string {
@@ -1570,7 +1650,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[14]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1662,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[14]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1675,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{14}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Message) GetKey() []byte {
@@ -1676,7 +1756,7 @@ type OpenCursor struct {
 
 func (x *OpenCursor) Reset() {
 	*x = OpenCursor{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[15]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1768,7 @@ func (x *OpenCursor) String() string {
 func (*OpenCursor) ProtoMessage() {}
 
 func (x *OpenCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[15]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1781,7 @@ func (x *OpenCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenCursor.ProtoReflect.Descriptor instead.
 func (*OpenCursor) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{15}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OpenCursor) GetEdge() uint32 {
@@ -1771,7 +1851,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[16]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1863,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[16]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1876,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{16}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -1984,16 +2064,18 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1d\n" +
 	"\n" +
 	"is_gateway\x18\x02 \x01(\bR\tisGateway\x12\x16\n" +
-	"\x06ballot\x18\x03 \x01(\x04R\x06ballot\"\xdc\x05\n" +
+	"\x06ballot\x18\x03 \x01(\x04R\x06ballot\"\xbd\x06\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\n" +
-	"min_run_id\x18\x16 \x01(\x04R\bminRunId\x12&\n" +
+	"min_run_id\x18\x16 \x01(\x04R\bminRunId\x125\n" +
+	"\x05claim\x18\xbe\x01 \x01(\v2\x1e.furrow.proxy.v1.ProducerClaimR\x05claim\x12&\n" +
 	"\x0fmax_start_index\x18\x17 \x01(\x04R\rmaxStartIndex\x12%\n" +
 	"\x0ereceived_epoch\x18\x18 \x01(\x04R\rreceivedEpoch\x124\n" +
 	"\apublish\x18\x02 \x01(\v2\x18.furrow.proxy.v1.PublishH\x00R\apublish\x12#\n" +
 	"\fget_producer\x18\x03 \x01(\tH\x00R\vgetProducer\x12)\n" +
-	"\x0fforget_producer\x18\x04 \x01(\tH\x00R\x0eforgetProducer\x12>\n" +
+	"\x0fforget_producer\x18\x04 \x01(\tH\x00R\x0eforgetProducer\x12(\n" +
+	"\x0eclaim_producer\x18\xbf\x01 \x01(\tH\x00R\rclaimProducer\x12>\n" +
 	"\vopen_cursor\x18\x05 \x01(\v2\x1b.furrow.proxy.v1.OpenCursorH\x00R\n" +
 	"openCursor\x12:\n" +
 	"\n" +
@@ -2006,7 +2088,10 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"writeState\x12@\n" +
 	"\vstage_range\x18F \x01(\v2\x1d.furrow.steplog.v1.InputRangeH\x00R\n" +
 	"stageRangeB\v\n" +
-	"\toperation\"'\n" +
+	"\toperation\"O\n" +
+	"\rProducerClaim\x12\x19\n" +
+	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12#\n" +
+	"\rneeds_binding\x18\x02 \x01(\bR\fneedsBinding\"'\n" +
 	"\x0fDeleteProducers\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"x\n" +
 	"\fStateRequest\x12\x1f\n" +
@@ -2089,7 +2174,7 @@ func file_furrow_proxy_v1_proxy_proto_rawDescGZIP() []byte {
 }
 
 var file_furrow_proxy_v1_proxy_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_furrow_proxy_v1_proxy_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_furrow_proxy_v1_proxy_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_furrow_proxy_v1_proxy_proto_goTypes = []any{
 	(Pressure)(0),                // 0: furrow.proxy.v1.Pressure
 	(Outcome)(0),                 // 1: furrow.proxy.v1.Outcome
@@ -2104,19 +2189,20 @@ var file_furrow_proxy_v1_proxy_proto_goTypes = []any{
 	(*Location)(nil),             // 10: furrow.proxy.v1.Location
 	(*Lookup)(nil),               // 11: furrow.proxy.v1.Lookup
 	(*Request)(nil),              // 12: furrow.proxy.v1.Request
-	(*DeleteProducers)(nil),      // 13: furrow.proxy.v1.DeleteProducers
-	(*StateRequest)(nil),         // 14: furrow.proxy.v1.StateRequest
-	(*Publish)(nil),              // 15: furrow.proxy.v1.Publish
-	(*Message)(nil),              // 16: furrow.proxy.v1.Message
-	(*OpenCursor)(nil),           // 17: furrow.proxy.v1.OpenCursor
-	(*Reply)(nil),                // 18: furrow.proxy.v1.Reply
-	(*steplogpb.Position)(nil),   // 19: furrow.steplog.v1.Position
-	(*identpb.Error)(nil),        // 20: furrow.ident.v1.Error
-	(*steplogpb.Cursor)(nil),     // 21: furrow.steplog.v1.Cursor
-	(*steplogpb.InputRange)(nil), // 22: furrow.steplog.v1.InputRange
-	(*v1.StatePage)(nil),         // 23: furrow.v1.StatePage
-	(*steplogpb.Producer)(nil),   // 24: furrow.steplog.v1.Producer
-	(v1.ConsumerScope)(0),        // 25: furrow.v1.ConsumerScope
+	(*ProducerClaim)(nil),        // 13: furrow.proxy.v1.ProducerClaim
+	(*DeleteProducers)(nil),      // 14: furrow.proxy.v1.DeleteProducers
+	(*StateRequest)(nil),         // 15: furrow.proxy.v1.StateRequest
+	(*Publish)(nil),              // 16: furrow.proxy.v1.Publish
+	(*Message)(nil),              // 17: furrow.proxy.v1.Message
+	(*OpenCursor)(nil),           // 18: furrow.proxy.v1.OpenCursor
+	(*Reply)(nil),                // 19: furrow.proxy.v1.Reply
+	(*steplogpb.Position)(nil),   // 20: furrow.steplog.v1.Position
+	(*identpb.Error)(nil),        // 21: furrow.ident.v1.Error
+	(*steplogpb.Cursor)(nil),     // 22: furrow.steplog.v1.Cursor
+	(*steplogpb.InputRange)(nil), // 23: furrow.steplog.v1.InputRange
+	(*v1.StatePage)(nil),         // 24: furrow.v1.StatePage
+	(*steplogpb.Producer)(nil),   // 25: furrow.steplog.v1.Producer
+	(v1.ConsumerScope)(0),        // 26: furrow.v1.ConsumerScope
 }
 var file_furrow_proxy_v1_proxy_proto_depIdxs = []int32{
 	3,  // 0: furrow.proxy.v1.Envelope.subscribe:type_name -> furrow.proxy.v1.Subscribe
@@ -2125,38 +2211,39 @@ var file_furrow_proxy_v1_proxy_proto_depIdxs = []int32{
 	6,  // 3: furrow.proxy.v1.Envelope.delivery:type_name -> furrow.proxy.v1.Delivery
 	10, // 4: furrow.proxy.v1.Envelope.location:type_name -> furrow.proxy.v1.Location
 	12, // 5: furrow.proxy.v1.Envelope.request:type_name -> furrow.proxy.v1.Request
-	18, // 6: furrow.proxy.v1.Envelope.reply:type_name -> furrow.proxy.v1.Reply
+	19, // 6: furrow.proxy.v1.Envelope.reply:type_name -> furrow.proxy.v1.Reply
 	11, // 7: furrow.proxy.v1.Envelope.lookup:type_name -> furrow.proxy.v1.Lookup
-	19, // 8: furrow.proxy.v1.Subscribe.after:type_name -> furrow.steplog.v1.Position
+	20, // 8: furrow.proxy.v1.Subscribe.after:type_name -> furrow.steplog.v1.Position
 	4,  // 9: furrow.proxy.v1.Subscribe.progress:type_name -> furrow.proxy.v1.Progress
-	19, // 10: furrow.proxy.v1.Progress.released:type_name -> furrow.steplog.v1.Position
+	20, // 10: furrow.proxy.v1.Progress.released:type_name -> furrow.steplog.v1.Position
 	7,  // 11: furrow.proxy.v1.Delivery.parts:type_name -> furrow.proxy.v1.Part
 	9,  // 12: furrow.proxy.v1.Delivery.retention:type_name -> furrow.proxy.v1.Retention
-	20, // 13: furrow.proxy.v1.Delivery.error:type_name -> furrow.ident.v1.Error
+	21, // 13: furrow.proxy.v1.Delivery.error:type_name -> furrow.ident.v1.Error
 	8,  // 14: furrow.proxy.v1.Part.range:type_name -> furrow.proxy.v1.FragmentRange
 	0,  // 15: furrow.proxy.v1.Retention.pressure:type_name -> furrow.proxy.v1.Pressure
-	15, // 16: furrow.proxy.v1.Request.publish:type_name -> furrow.proxy.v1.Publish
-	17, // 17: furrow.proxy.v1.Request.open_cursor:type_name -> furrow.proxy.v1.OpenCursor
-	21, // 18: furrow.proxy.v1.Request.set_cursor:type_name -> furrow.steplog.v1.Cursor
-	13, // 19: furrow.proxy.v1.Request.delete_producers:type_name -> furrow.proxy.v1.DeleteProducers
-	14, // 20: furrow.proxy.v1.Request.read_state:type_name -> furrow.proxy.v1.StateRequest
-	14, // 21: furrow.proxy.v1.Request.write_state:type_name -> furrow.proxy.v1.StateRequest
-	22, // 22: furrow.proxy.v1.Request.stage_range:type_name -> furrow.steplog.v1.InputRange
-	23, // 23: furrow.proxy.v1.StateRequest.page:type_name -> furrow.v1.StatePage
-	16, // 24: furrow.proxy.v1.Publish.messages:type_name -> furrow.proxy.v1.Message
-	24, // 25: furrow.proxy.v1.Publish.request_start:type_name -> furrow.steplog.v1.Producer
-	25, // 26: furrow.proxy.v1.OpenCursor.scope:type_name -> furrow.v1.ConsumerScope
-	1,  // 27: furrow.proxy.v1.Reply.outcome:type_name -> furrow.proxy.v1.Outcome
-	20, // 28: furrow.proxy.v1.Reply.error:type_name -> furrow.ident.v1.Error
-	24, // 29: furrow.proxy.v1.Reply.producer:type_name -> furrow.steplog.v1.Producer
-	19, // 30: furrow.proxy.v1.Reply.position:type_name -> furrow.steplog.v1.Position
-	24, // 31: furrow.proxy.v1.Reply.producers:type_name -> furrow.steplog.v1.Producer
-	23, // 32: furrow.proxy.v1.Reply.state_page:type_name -> furrow.v1.StatePage
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	13, // 16: furrow.proxy.v1.Request.claim:type_name -> furrow.proxy.v1.ProducerClaim
+	16, // 17: furrow.proxy.v1.Request.publish:type_name -> furrow.proxy.v1.Publish
+	18, // 18: furrow.proxy.v1.Request.open_cursor:type_name -> furrow.proxy.v1.OpenCursor
+	22, // 19: furrow.proxy.v1.Request.set_cursor:type_name -> furrow.steplog.v1.Cursor
+	14, // 20: furrow.proxy.v1.Request.delete_producers:type_name -> furrow.proxy.v1.DeleteProducers
+	15, // 21: furrow.proxy.v1.Request.read_state:type_name -> furrow.proxy.v1.StateRequest
+	15, // 22: furrow.proxy.v1.Request.write_state:type_name -> furrow.proxy.v1.StateRequest
+	23, // 23: furrow.proxy.v1.Request.stage_range:type_name -> furrow.steplog.v1.InputRange
+	24, // 24: furrow.proxy.v1.StateRequest.page:type_name -> furrow.v1.StatePage
+	17, // 25: furrow.proxy.v1.Publish.messages:type_name -> furrow.proxy.v1.Message
+	25, // 26: furrow.proxy.v1.Publish.request_start:type_name -> furrow.steplog.v1.Producer
+	26, // 27: furrow.proxy.v1.OpenCursor.scope:type_name -> furrow.v1.ConsumerScope
+	1,  // 28: furrow.proxy.v1.Reply.outcome:type_name -> furrow.proxy.v1.Outcome
+	21, // 29: furrow.proxy.v1.Reply.error:type_name -> furrow.ident.v1.Error
+	25, // 30: furrow.proxy.v1.Reply.producer:type_name -> furrow.steplog.v1.Producer
+	20, // 31: furrow.proxy.v1.Reply.position:type_name -> furrow.steplog.v1.Position
+	25, // 32: furrow.proxy.v1.Reply.producers:type_name -> furrow.steplog.v1.Producer
+	24, // 33: furrow.proxy.v1.Reply.state_page:type_name -> furrow.v1.StatePage
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_furrow_proxy_v1_proxy_proto_init() }
@@ -2179,6 +2266,7 @@ func file_furrow_proxy_v1_proxy_proto_init() {
 		(*Request_Publish)(nil),
 		(*Request_GetProducer)(nil),
 		(*Request_ForgetProducer)(nil),
+		(*Request_ClaimProducer)(nil),
 		(*Request_OpenCursor)(nil),
 		(*Request_SetCursor)(nil),
 		(*Request_ListProducersAfter)(nil),
@@ -2187,15 +2275,15 @@ func file_furrow_proxy_v1_proxy_proto_init() {
 		(*Request_WriteState)(nil),
 		(*Request_StageRange)(nil),
 	}
-	file_furrow_proxy_v1_proxy_proto_msgTypes[13].OneofWrappers = []any{}
-	file_furrow_proxy_v1_proxy_proto_msgTypes[15].OneofWrappers = []any{}
+	file_furrow_proxy_v1_proxy_proto_msgTypes[14].OneofWrappers = []any{}
+	file_furrow_proxy_v1_proxy_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_proxy_v1_proxy_proto_rawDesc), len(file_furrow_proxy_v1_proxy_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

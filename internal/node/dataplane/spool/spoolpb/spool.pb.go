@@ -502,6 +502,8 @@ type Producer struct {
 	IsLossAccepted bool `protobuf:"varint,8,opt,name=is_loss_accepted,json=isLossAccepted,proto3" json:"is_loss_accepted,omitempty"`
 	// After a disk fault, the tasks may have the producer's messages up to this number from the lost disk.
 	UncertainSequence uint64 `protobuf:"varint,9,opt,name=uncertain_sequence,json=uncertainSequence,proto3" json:"uncertain_sequence,omitempty"`
+	// The API token to which the name is bound, or "".
+	TokenId string `protobuf:"bytes,190,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	// In the input of a per-node task, acknowledged_count counts the processed messages. This many of those await the upload of their outputs.
 	PendingCount uint64 `protobuf:"varint,220,opt,name=pending_count,json=pendingCount,proto3" json:"pending_count,omitempty"`
 	// If the producer is a per-node task: the position in its log of its last output in this spool.
@@ -601,6 +603,13 @@ func (x *Producer) GetUncertainSequence() uint64 {
 		return x.UncertainSequence
 	}
 	return 0
+}
+
+func (x *Producer) GetTokenId() string {
+	if x != nil {
+		return x.TokenId
+	}
+	return ""
 }
 
 func (x *Producer) GetPendingCount() uint64 {
@@ -806,7 +815,7 @@ const file_furrow_spool_v1_spool_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\"r\n" +
 	"\tPartition\x125\n" +
 	"\bposition\x18\x01 \x01(\v2\x19.furrow.spool.v1.PositionR\bposition\x12.\n" +
-	"\x13first_certain_batch\x18\x02 \x01(\x04R\x11firstCertainBatch\"\xd7\x03\n" +
+	"\x13first_certain_batch\x18\x02 \x01(\x04R\x11firstCertainBatch\"\xf3\x03\n" +
 	"\bProducer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x125\n" +
 	"\bposition\x18\x02 \x01(\v2\x19.furrow.spool.v1.PositionR\bposition\x12>\n" +
@@ -817,7 +826,8 @@ const file_furrow_spool_v1_spool_proto_rawDesc = "" +
 	"isFinished\x12#\n" +
 	"\rlost_sequence\x18\a \x01(\x04R\flostSequence\x12(\n" +
 	"\x10is_loss_accepted\x18\b \x01(\bR\x0eisLossAccepted\x12-\n" +
-	"\x12uncertain_sequence\x18\t \x01(\x04R\x11uncertainSequence\x12$\n" +
+	"\x12uncertain_sequence\x18\t \x01(\x04R\x11uncertainSequence\x12\x1a\n" +
+	"\btoken_id\x18\xbe\x01 \x01(\tR\atokenId\x12$\n" +
 	"\rpending_count\x18\xdc\x01 \x01(\x04R\fpendingCount\x12 \n" +
 	"\vlast_output\x18\xdd\x01 \x01(\x04R\n" +
 	"lastOutput\"\xf6\x03\n" +

@@ -496,6 +496,15 @@ func (m *Producer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if len(m.TokenId) > 0 {
+		i -= len(m.TokenId)
+		copy(dAtA[i:], m.TokenId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TokenId)))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.UncertainSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncertainSequence))
 		i--
@@ -929,6 +938,10 @@ func (m *Producer) SizeVT() (n int) {
 	}
 	if m.UncertainSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UncertainSequence))
+	}
+	l = len(m.TokenId)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.PendingCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PendingCount))
@@ -2277,6 +2290,38 @@ func (m *Producer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 190:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TokenId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 220:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PendingCount", wireType)

@@ -293,6 +293,8 @@ type Record struct {
 	DeletedProducers  []string               `protobuf:"bytes,40,rep,name=deleted_producers,json=deletedProducers,proto3" json:"deleted_producers,omitempty"`
 	// They raise the fences of their producers, alone or with deleted_producers.
 	ProducerFences []*ProducerFence `protobuf:"bytes,41,rep,name=producer_fences,json=producerFences,proto3" json:"producer_fences,omitempty"`
+	// From protocol version 4.
+	ProducerToken *ProducerToken `protobuf:"bytes,190,opt,name=producer_token,json=producerToken,proto3" json:"producer_token,omitempty"`
 	// Any record may also advance the timers that were pending before it, by a time that its writer has measured on its
 	// monotonic clock.
 	ElapsedNanoseconds int64 `protobuf:"varint,10,opt,name=elapsed_nanoseconds,json=elapsedNanoseconds,proto3" json:"elapsed_nanoseconds,omitempty"`
@@ -411,6 +413,13 @@ func (x *Record) GetDeletedProducers() []string {
 func (x *Record) GetProducerFences() []*ProducerFence {
 	if x != nil {
 		return x.ProducerFences
+	}
+	return nil
+}
+
+func (x *Record) GetProducerToken() *ProducerToken {
+	if x != nil {
+		return x.ProducerToken
 	}
 	return nil
 }
@@ -1487,6 +1496,59 @@ func (x *ProducerFence) GetMaxDeletedRunId() uint64 {
 	return 0
 }
 
+// ProducerToken binds a producer's name to the API token that first used it.
+type ProducerToken struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	TokenId       string                 `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProducerToken) Reset() {
+	*x = ProducerToken{}
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProducerToken) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProducerToken) ProtoMessage() {}
+
+func (x *ProducerToken) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProducerToken.ProtoReflect.Descriptor instead.
+func (*ProducerToken) Descriptor() ([]byte, []int) {
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ProducerToken) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ProducerToken) GetTokenId() string {
+	if x != nil {
+		return x.TokenId
+	}
+	return ""
+}
+
 // Published is a message from a client. Its key and payload are logged only if the step needs replay.
 type Published struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1507,7 +1569,7 @@ type Published struct {
 
 func (x *Published) Reset() {
 	*x = Published{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[13]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1581,7 @@ func (x *Published) String() string {
 func (*Published) ProtoMessage() {}
 
 func (x *Published) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[13]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1594,7 @@ func (x *Published) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Published.ProtoReflect.Descriptor instead.
 func (*Published) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{13}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Published) GetProducer() *Producer {
@@ -1595,7 +1657,7 @@ type RecordedValue struct {
 
 func (x *RecordedValue) Reset() {
 	*x = RecordedValue{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[14]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1669,7 @@ func (x *RecordedValue) String() string {
 func (*RecordedValue) ProtoMessage() {}
 
 func (x *RecordedValue) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[14]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1682,7 @@ func (x *RecordedValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedValue.ProtoReflect.Descriptor instead.
 func (*RecordedValue) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{14}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RecordedValue) GetValue() []byte {
@@ -1655,7 +1717,7 @@ type Output struct {
 
 func (x *Output) Reset() {
 	*x = Output{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[15]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1729,7 @@ func (x *Output) String() string {
 func (*Output) ProtoMessage() {}
 
 func (x *Output) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[15]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1742,7 @@ func (x *Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Output.ProtoReflect.Descriptor instead.
 func (*Output) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{15}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Output) GetKey() []byte {
@@ -1736,7 +1798,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[16]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1810,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[16]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1823,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{16}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Route) GetEdge() uint32 {
@@ -1792,7 +1854,7 @@ type TimerChange struct {
 
 func (x *TimerChange) Reset() {
 	*x = TimerChange{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[17]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1866,7 @@ func (x *TimerChange) String() string {
 func (*TimerChange) ProtoMessage() {}
 
 func (x *TimerChange) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[17]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +1879,7 @@ func (x *TimerChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimerChange.ProtoReflect.Descriptor instead.
 func (*TimerChange) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{17}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TimerChange) GetName() string {
@@ -1866,7 +1928,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[18]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +1940,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[18]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +1953,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{18}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Timer) GetName() string {
@@ -1957,7 +2019,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[19]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2031,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[19]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2044,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{19}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Cursor) GetEdge() uint32 {
@@ -2057,7 +2119,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[20]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2069,7 +2131,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[20]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2082,7 +2144,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{20}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Failure) GetMessageId() string {
@@ -2144,7 +2206,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[21]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2218,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[21]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2231,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{21}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Checkpoint) GetState() *State {
@@ -2218,7 +2280,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[22]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2230,7 +2292,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[22]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2305,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{22}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SnapshotChunk) GetCheckpointIndex() uint64 {
@@ -2271,7 +2333,7 @@ type EdgePosition struct {
 
 func (x *EdgePosition) Reset() {
 	*x = EdgePosition{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[23]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2345,7 @@ func (x *EdgePosition) String() string {
 func (*EdgePosition) ProtoMessage() {}
 
 func (x *EdgePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[23]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2358,7 @@ func (x *EdgePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgePosition.ProtoReflect.Descriptor instead.
 func (*EdgePosition) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{23}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EdgePosition) GetEdge() uint32 {
@@ -2326,7 +2388,7 @@ type DeadLetter struct {
 
 func (x *DeadLetter) Reset() {
 	*x = DeadLetter{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[24]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2338,7 +2400,7 @@ func (x *DeadLetter) String() string {
 func (*DeadLetter) ProtoMessage() {}
 
 func (x *DeadLetter) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[24]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2351,7 +2413,7 @@ func (x *DeadLetter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadLetter.ProtoReflect.Descriptor instead.
 func (*DeadLetter) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{24}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DeadLetter) GetPosition() *Position {
@@ -2398,6 +2460,7 @@ type State struct {
 	ForgottenProducers  []string               `protobuf:"bytes,11,rep,name=forgotten_producers,json=forgottenProducers,proto3" json:"forgotten_producers,omitempty"`
 	HasDeletedProducers bool                   `protobuf:"varint,40,opt,name=has_deleted_producers,json=hasDeletedProducers,proto3" json:"has_deleted_producers,omitempty"`
 	ProducerFences      []*ProducerFence       `protobuf:"bytes,41,rep,name=producer_fences,json=producerFences,proto3" json:"producer_fences,omitempty"`
+	ProducerTokens      []*ProducerToken       `protobuf:"bytes,190,rep,name=producer_tokens,json=producerTokens,proto3" json:"producer_tokens,omitempty"`
 	// The highest max_deleted_run_id of the evicted fences.
 	MaxEvictedIncarnation uint64 `protobuf:"varint,42,opt,name=max_evicted_incarnation,json=maxEvictedIncarnation,proto3" json:"max_evicted_incarnation,omitempty"`
 	// The highest forgotten_index of the evicted producers.
@@ -2432,7 +2495,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[25]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2444,7 +2507,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[25]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2457,7 +2520,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{25}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *State) GetInputs() []*Input {
@@ -2547,6 +2610,13 @@ func (x *State) GetHasDeletedProducers() bool {
 func (x *State) GetProducerFences() []*ProducerFence {
 	if x != nil {
 		return x.ProducerFences
+	}
+	return nil
+}
+
+func (x *State) GetProducerTokens() []*ProducerToken {
+	if x != nil {
+		return x.ProducerTokens
 	}
 	return nil
 }
@@ -2681,7 +2751,7 @@ type LayoutReaders_Stage struct {
 
 func (x *LayoutReaders_Stage) Reset() {
 	*x = LayoutReaders_Stage{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[26]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2693,7 +2763,7 @@ func (x *LayoutReaders_Stage) String() string {
 func (*LayoutReaders_Stage) ProtoMessage() {}
 
 func (x *LayoutReaders_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[26]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2743,7 +2813,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\bFragment\x12\x18\n" +
 	"\aordinal\x18\x01 \x01(\rR\aordinal\x12\x17\n" +
 	"\ais_last\x18\x02 \x01(\bR\x06isLast\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xf1\b\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xbb\t\n" +
 	"\x06Record\x12+\n" +
 	"\x04step\x18\x01 \x01(\v2\x17.furrow.steplog.v1.StepR\x04step\x12=\n" +
 	"\n" +
@@ -2754,7 +2824,8 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\afailure\x18\x05 \x01(\v2\x1a.furrow.steplog.v1.FailureR\afailure\x12-\n" +
 	"\x12forgotten_producer\x18\x06 \x01(\tR\x11forgottenProducer\x12+\n" +
 	"\x11deleted_producers\x18( \x03(\tR\x10deletedProducers\x12I\n" +
-	"\x0fproducer_fences\x18) \x03(\v2 .furrow.steplog.v1.ProducerFenceR\x0eproducerFences\x12/\n" +
+	"\x0fproducer_fences\x18) \x03(\v2 .furrow.steplog.v1.ProducerFenceR\x0eproducerFences\x12H\n" +
+	"\x0eproducer_token\x18\xbe\x01 \x01(\v2 .furrow.steplog.v1.ProducerTokenR\rproducerToken\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\n" +
 	" \x01(\x03R\x12elapsedNanoseconds\x12@\n" +
 	"\fkeyed_writes\x18\x1e \x03(\v2\x1d.furrow.steplog.v1.KeyedWriteR\vkeyedWrites\x12\x1b\n" +
@@ -2865,7 +2936,10 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\n" +
 	"min_run_id\x18\x02 \x01(\x04R\bminRunId\x12+\n" +
-	"\x12max_deleted_run_id\x18\x03 \x01(\x04R\x0fmaxDeletedRunId\"\xee\x01\n" +
+	"\x12max_deleted_run_id\x18\x03 \x01(\x04R\x0fmaxDeletedRunId\">\n" +
+	"\rProducerToken\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
+	"\btoken_id\x18\x02 \x01(\tR\atokenId\"\xee\x01\n" +
 	"\tPublished\x127\n" +
 	"\bproducer\x18\x01 \x01(\v2\x1b.furrow.steplog.v1.ProducerR\bproducer\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
@@ -2941,7 +3015,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12\x1a\n" +
-	"\bmetadata\x18\x04 \x01(\fR\bmetadata\"\xe9\v\n" +
+	"\bmetadata\x18\x04 \x01(\fR\bmetadata\"\xb5\f\n" +
 	"\x05State\x120\n" +
 	"\x06inputs\x18\x01 \x03(\v2\x18.furrow.steplog.v1.InputR\x06inputs\x129\n" +
 	"\aoutputs\x18\x02 \x03(\v2\x1f.furrow.steplog.v1.EdgePositionR\aoutputs\x129\n" +
@@ -2958,7 +3032,8 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	" \x01(\x04R\voutputCount\x12/\n" +
 	"\x13forgotten_producers\x18\v \x03(\tR\x12forgottenProducers\x122\n" +
 	"\x15has_deleted_producers\x18( \x01(\bR\x13hasDeletedProducers\x12I\n" +
-	"\x0fproducer_fences\x18) \x03(\v2 .furrow.steplog.v1.ProducerFenceR\x0eproducerFences\x126\n" +
+	"\x0fproducer_fences\x18) \x03(\v2 .furrow.steplog.v1.ProducerFenceR\x0eproducerFences\x12J\n" +
+	"\x0fproducer_tokens\x18\xbe\x01 \x03(\v2 .furrow.steplog.v1.ProducerTokenR\x0eproducerTokens\x126\n" +
 	"\x17max_evicted_incarnation\x18* \x01(\x04R\x15maxEvictedIncarnation\x12+\n" +
 	"\x12max_evicted_run_id\x18+ \x01(\x04R\x0fmaxEvictedRunId\x12L\n" +
 	"\x11generation_starts\x18, \x03(\v2\x1f.furrow.steplog.v1.EdgePositionR\x10generationStarts\x12,\n" +
@@ -3000,7 +3075,7 @@ func file_furrow_steplog_v1_steplog_proto_rawDescGZIP() []byte {
 }
 
 var file_furrow_steplog_v1_steplog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_furrow_steplog_v1_steplog_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_furrow_steplog_v1_steplog_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_furrow_steplog_v1_steplog_proto_goTypes = []any{
 	(CodeKind)(0),               // 0: furrow.steplog.v1.CodeKind
 	(ImportPhase)(0),            // 1: furrow.steplog.v1.ImportPhase
@@ -3017,74 +3092,77 @@ var file_furrow_steplog_v1_steplog_proto_goTypes = []any{
 	(*Producer)(nil),            // 12: furrow.steplog.v1.Producer
 	(*ClientPosition)(nil),      // 13: furrow.steplog.v1.ClientPosition
 	(*ProducerFence)(nil),       // 14: furrow.steplog.v1.ProducerFence
-	(*Published)(nil),           // 15: furrow.steplog.v1.Published
-	(*RecordedValue)(nil),       // 16: furrow.steplog.v1.RecordedValue
-	(*Output)(nil),              // 17: furrow.steplog.v1.Output
-	(*Route)(nil),               // 18: furrow.steplog.v1.Route
-	(*TimerChange)(nil),         // 19: furrow.steplog.v1.TimerChange
-	(*Timer)(nil),               // 20: furrow.steplog.v1.Timer
-	(*Cursor)(nil),              // 21: furrow.steplog.v1.Cursor
-	(*Failure)(nil),             // 22: furrow.steplog.v1.Failure
-	(*Checkpoint)(nil),          // 23: furrow.steplog.v1.Checkpoint
-	(*SnapshotChunk)(nil),       // 24: furrow.steplog.v1.SnapshotChunk
-	(*EdgePosition)(nil),        // 25: furrow.steplog.v1.EdgePosition
-	(*DeadLetter)(nil),          // 26: furrow.steplog.v1.DeadLetter
-	(*State)(nil),               // 27: furrow.steplog.v1.State
-	(*LayoutReaders_Stage)(nil), // 28: furrow.steplog.v1.LayoutReaders.Stage
-	(v1.ConsumerScope)(0),       // 29: furrow.v1.ConsumerScope
+	(*ProducerToken)(nil),       // 15: furrow.steplog.v1.ProducerToken
+	(*Published)(nil),           // 16: furrow.steplog.v1.Published
+	(*RecordedValue)(nil),       // 17: furrow.steplog.v1.RecordedValue
+	(*Output)(nil),              // 18: furrow.steplog.v1.Output
+	(*Route)(nil),               // 19: furrow.steplog.v1.Route
+	(*TimerChange)(nil),         // 20: furrow.steplog.v1.TimerChange
+	(*Timer)(nil),               // 21: furrow.steplog.v1.Timer
+	(*Cursor)(nil),              // 22: furrow.steplog.v1.Cursor
+	(*Failure)(nil),             // 23: furrow.steplog.v1.Failure
+	(*Checkpoint)(nil),          // 24: furrow.steplog.v1.Checkpoint
+	(*SnapshotChunk)(nil),       // 25: furrow.steplog.v1.SnapshotChunk
+	(*EdgePosition)(nil),        // 26: furrow.steplog.v1.EdgePosition
+	(*DeadLetter)(nil),          // 27: furrow.steplog.v1.DeadLetter
+	(*State)(nil),               // 28: furrow.steplog.v1.State
+	(*LayoutReaders_Stage)(nil), // 29: furrow.steplog.v1.LayoutReaders.Stage
+	(v1.ConsumerScope)(0),       // 30: furrow.v1.ConsumerScope
 }
 var file_furrow_steplog_v1_steplog_proto_depIdxs = []int32{
 	4,  // 0: furrow.steplog.v1.Entry.record:type_name -> furrow.steplog.v1.Record
 	3,  // 1: furrow.steplog.v1.Entry.fragment:type_name -> furrow.steplog.v1.Fragment
 	9,  // 2: furrow.steplog.v1.Record.step:type_name -> furrow.steplog.v1.Step
-	23, // 3: furrow.steplog.v1.Record.checkpoint:type_name -> furrow.steplog.v1.Checkpoint
-	24, // 4: furrow.steplog.v1.Record.snapshot_chunk:type_name -> furrow.steplog.v1.SnapshotChunk
-	21, // 5: furrow.steplog.v1.Record.cursor:type_name -> furrow.steplog.v1.Cursor
-	22, // 6: furrow.steplog.v1.Record.failure:type_name -> furrow.steplog.v1.Failure
+	24, // 3: furrow.steplog.v1.Record.checkpoint:type_name -> furrow.steplog.v1.Checkpoint
+	25, // 4: furrow.steplog.v1.Record.snapshot_chunk:type_name -> furrow.steplog.v1.SnapshotChunk
+	22, // 5: furrow.steplog.v1.Record.cursor:type_name -> furrow.steplog.v1.Cursor
+	23, // 6: furrow.steplog.v1.Record.failure:type_name -> furrow.steplog.v1.Failure
 	14, // 7: furrow.steplog.v1.Record.producer_fences:type_name -> furrow.steplog.v1.ProducerFence
-	7,  // 8: furrow.steplog.v1.Record.keyed_writes:type_name -> furrow.steplog.v1.KeyedWrite
-	1,  // 9: furrow.steplog.v1.Record.import_phase:type_name -> furrow.steplog.v1.ImportPhase
-	0,  // 10: furrow.steplog.v1.Record.code_kind:type_name -> furrow.steplog.v1.CodeKind
-	6,  // 11: furrow.steplog.v1.Record.batched_steps:type_name -> furrow.steplog.v1.BatchedStep
-	5,  // 12: furrow.steplog.v1.Record.input_range:type_name -> furrow.steplog.v1.InputRange
-	9,  // 13: furrow.steplog.v1.BatchedStep.step:type_name -> furrow.steplog.v1.Step
-	11, // 14: furrow.steplog.v1.Step.upstream:type_name -> furrow.steplog.v1.Input
-	15, // 15: furrow.steplog.v1.Step.published:type_name -> furrow.steplog.v1.Published
-	20, // 16: furrow.steplog.v1.Step.timer:type_name -> furrow.steplog.v1.Timer
-	16, // 17: furrow.steplog.v1.Step.recorded_values:type_name -> furrow.steplog.v1.RecordedValue
-	17, // 18: furrow.steplog.v1.Step.outputs:type_name -> furrow.steplog.v1.Output
-	19, // 19: furrow.steplog.v1.Step.timer_changes:type_name -> furrow.steplog.v1.TimerChange
-	10, // 20: furrow.steplog.v1.Step.layout_readers:type_name -> furrow.steplog.v1.LayoutReaders
-	28, // 21: furrow.steplog.v1.LayoutReaders.current:type_name -> furrow.steplog.v1.LayoutReaders.Stage
-	28, // 22: furrow.steplog.v1.LayoutReaders.former:type_name -> furrow.steplog.v1.LayoutReaders.Stage
-	8,  // 23: furrow.steplog.v1.Input.position:type_name -> furrow.steplog.v1.Position
-	12, // 24: furrow.steplog.v1.Producer.request_start:type_name -> furrow.steplog.v1.Producer
-	13, // 25: furrow.steplog.v1.Producer.clients:type_name -> furrow.steplog.v1.ClientPosition
-	12, // 26: furrow.steplog.v1.Published.producer:type_name -> furrow.steplog.v1.Producer
-	18, // 27: furrow.steplog.v1.Output.routes:type_name -> furrow.steplog.v1.Route
-	8,  // 28: furrow.steplog.v1.Cursor.position:type_name -> furrow.steplog.v1.Position
-	29, // 29: furrow.steplog.v1.Cursor.scope:type_name -> furrow.v1.ConsumerScope
-	27, // 30: furrow.steplog.v1.Checkpoint.state:type_name -> furrow.steplog.v1.State
-	8,  // 31: furrow.steplog.v1.EdgePosition.position:type_name -> furrow.steplog.v1.Position
-	8,  // 32: furrow.steplog.v1.DeadLetter.position:type_name -> furrow.steplog.v1.Position
-	11, // 33: furrow.steplog.v1.State.inputs:type_name -> furrow.steplog.v1.Input
-	25, // 34: furrow.steplog.v1.State.outputs:type_name -> furrow.steplog.v1.EdgePosition
-	12, // 35: furrow.steplog.v1.State.producers:type_name -> furrow.steplog.v1.Producer
-	20, // 36: furrow.steplog.v1.State.timers:type_name -> furrow.steplog.v1.Timer
-	21, // 37: furrow.steplog.v1.State.cursors:type_name -> furrow.steplog.v1.Cursor
-	25, // 38: furrow.steplog.v1.State.acknowledged:type_name -> furrow.steplog.v1.EdgePosition
-	22, // 39: furrow.steplog.v1.State.failures:type_name -> furrow.steplog.v1.Failure
-	14, // 40: furrow.steplog.v1.State.producer_fences:type_name -> furrow.steplog.v1.ProducerFence
-	25, // 41: furrow.steplog.v1.State.generation_starts:type_name -> furrow.steplog.v1.EdgePosition
-	26, // 42: furrow.steplog.v1.State.dead_letters:type_name -> furrow.steplog.v1.DeadLetter
-	10, // 43: furrow.steplog.v1.State.layout_readers:type_name -> furrow.steplog.v1.LayoutReaders
-	1,  // 44: furrow.steplog.v1.State.import_phase:type_name -> furrow.steplog.v1.ImportPhase
-	0,  // 45: furrow.steplog.v1.State.code_kind:type_name -> furrow.steplog.v1.CodeKind
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	15, // 8: furrow.steplog.v1.Record.producer_token:type_name -> furrow.steplog.v1.ProducerToken
+	7,  // 9: furrow.steplog.v1.Record.keyed_writes:type_name -> furrow.steplog.v1.KeyedWrite
+	1,  // 10: furrow.steplog.v1.Record.import_phase:type_name -> furrow.steplog.v1.ImportPhase
+	0,  // 11: furrow.steplog.v1.Record.code_kind:type_name -> furrow.steplog.v1.CodeKind
+	6,  // 12: furrow.steplog.v1.Record.batched_steps:type_name -> furrow.steplog.v1.BatchedStep
+	5,  // 13: furrow.steplog.v1.Record.input_range:type_name -> furrow.steplog.v1.InputRange
+	9,  // 14: furrow.steplog.v1.BatchedStep.step:type_name -> furrow.steplog.v1.Step
+	11, // 15: furrow.steplog.v1.Step.upstream:type_name -> furrow.steplog.v1.Input
+	16, // 16: furrow.steplog.v1.Step.published:type_name -> furrow.steplog.v1.Published
+	21, // 17: furrow.steplog.v1.Step.timer:type_name -> furrow.steplog.v1.Timer
+	17, // 18: furrow.steplog.v1.Step.recorded_values:type_name -> furrow.steplog.v1.RecordedValue
+	18, // 19: furrow.steplog.v1.Step.outputs:type_name -> furrow.steplog.v1.Output
+	20, // 20: furrow.steplog.v1.Step.timer_changes:type_name -> furrow.steplog.v1.TimerChange
+	10, // 21: furrow.steplog.v1.Step.layout_readers:type_name -> furrow.steplog.v1.LayoutReaders
+	29, // 22: furrow.steplog.v1.LayoutReaders.current:type_name -> furrow.steplog.v1.LayoutReaders.Stage
+	29, // 23: furrow.steplog.v1.LayoutReaders.former:type_name -> furrow.steplog.v1.LayoutReaders.Stage
+	8,  // 24: furrow.steplog.v1.Input.position:type_name -> furrow.steplog.v1.Position
+	12, // 25: furrow.steplog.v1.Producer.request_start:type_name -> furrow.steplog.v1.Producer
+	13, // 26: furrow.steplog.v1.Producer.clients:type_name -> furrow.steplog.v1.ClientPosition
+	12, // 27: furrow.steplog.v1.Published.producer:type_name -> furrow.steplog.v1.Producer
+	19, // 28: furrow.steplog.v1.Output.routes:type_name -> furrow.steplog.v1.Route
+	8,  // 29: furrow.steplog.v1.Cursor.position:type_name -> furrow.steplog.v1.Position
+	30, // 30: furrow.steplog.v1.Cursor.scope:type_name -> furrow.v1.ConsumerScope
+	28, // 31: furrow.steplog.v1.Checkpoint.state:type_name -> furrow.steplog.v1.State
+	8,  // 32: furrow.steplog.v1.EdgePosition.position:type_name -> furrow.steplog.v1.Position
+	8,  // 33: furrow.steplog.v1.DeadLetter.position:type_name -> furrow.steplog.v1.Position
+	11, // 34: furrow.steplog.v1.State.inputs:type_name -> furrow.steplog.v1.Input
+	26, // 35: furrow.steplog.v1.State.outputs:type_name -> furrow.steplog.v1.EdgePosition
+	12, // 36: furrow.steplog.v1.State.producers:type_name -> furrow.steplog.v1.Producer
+	21, // 37: furrow.steplog.v1.State.timers:type_name -> furrow.steplog.v1.Timer
+	22, // 38: furrow.steplog.v1.State.cursors:type_name -> furrow.steplog.v1.Cursor
+	26, // 39: furrow.steplog.v1.State.acknowledged:type_name -> furrow.steplog.v1.EdgePosition
+	23, // 40: furrow.steplog.v1.State.failures:type_name -> furrow.steplog.v1.Failure
+	14, // 41: furrow.steplog.v1.State.producer_fences:type_name -> furrow.steplog.v1.ProducerFence
+	15, // 42: furrow.steplog.v1.State.producer_tokens:type_name -> furrow.steplog.v1.ProducerToken
+	26, // 43: furrow.steplog.v1.State.generation_starts:type_name -> furrow.steplog.v1.EdgePosition
+	27, // 44: furrow.steplog.v1.State.dead_letters:type_name -> furrow.steplog.v1.DeadLetter
+	10, // 45: furrow.steplog.v1.State.layout_readers:type_name -> furrow.steplog.v1.LayoutReaders
+	1,  // 46: furrow.steplog.v1.State.import_phase:type_name -> furrow.steplog.v1.ImportPhase
+	0,  // 47: furrow.steplog.v1.State.code_kind:type_name -> furrow.steplog.v1.CodeKind
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_furrow_steplog_v1_steplog_proto_init() }
@@ -3107,7 +3185,7 @@ func file_furrow_steplog_v1_steplog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_steplog_v1_steplog_proto_rawDesc), len(file_furrow_steplog_v1_steplog_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
