@@ -64,7 +64,8 @@ type ConsumerConfig struct {
 	AcknowledgeInterval time.Duration
 	// OnMissed, if set, is called once for each partition whose first results this consumer never receives, because the
 	// other consumers had acknowledged them before it first subscribed. Later Consumers of the name are told too, until
-	// one has acknowledged a result of the partition. It must not block, or call the Consumer.
+	// one has acknowledged a result of the partition. After a stalled update, a second call may add the results of deleted tasks.
+	// It must not block, or call the Consumer.
 	OnMissed func(stage string, partition int, missedCount uint64)
 }
 

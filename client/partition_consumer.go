@@ -20,9 +20,9 @@ type partitionConsumer struct {
 	queue       []*furrowv1.Result
 	queuedBytes int
 	// partial is nil unless the first ranges of the next result have arrived.
-	partial           *furrowv1.Result
-	hasReportedMissed bool
-	sendable          condition
+	partial             *furrowv1.Result
+	reportedMissedCount uint64
+	sendable            condition
 	// isRegistered means that the task has committed the consumer's cursor.
 	isRegistered bool
 	// cursorIndex keeps later streams from recreating that cursor after a deletion, or from moving its successor.
@@ -151,9 +151,9 @@ func (s *consumeStream) handleResponse(response *furrowv1.ConsumeStreamResponse)
 	c := s.consumer
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if response.GetMissedCount() > 0 && !s.hasReportedMissed && c.config.OnMissed != nil {
-		s.hasReportedMissed = true
-		c.config.OnMissed(s.task.GetStage(), int(s.task.GetPartition()), response.GetMissedCount())
+	if count := response.GetMissedCount(); count > s.reportedMissedCount && c.config.OnMissed != nil {
+		c.config.OnMissed(s.task.GetStage(), int(s.task.GetPartition()), count-s.reportedMissedCount)
+		s.reportedMissedCount = count
 	}
 	s.cursorIndex = cmp.Or(s.cursorIndex, response.GetCursorIndex())
 	s.durableSequence = max(s.durableSequence, response.GetAcknowledgedSequence())

@@ -31,3 +31,11 @@ default, no documented program does so, so that half can come first.
 - **Failed attempt:** the fixed copy for every directory. `TestAdvice/starting_pipeline` then failed: its task waits for a model file that appears later beside the
   credentials, and never saw it. No error named the cause. The same would happen with `furrow dev`, and in a home directory with `--credentials mast1.pem`, as in the manual.
 - **What remains:** credentials in another writable directory. Not tried: refusing to start with such a path, which needs another layout for `furrow dev` and the testbed, and an upgrade step.
+
+## Why the row stays
+
+A model developer looked for another mechanism, and found none. A task has its node's user, so no mode separates them. A mount or a Landlock rule needs an existing file. An overlay cannot both
+hide a name and pass writes to the real directory. A watch on the directory only shortens the second. FUSE and a seccomp supervisor would put the node into each `open` of a task.
+
+That leaves two fixes: the fixed copy for every directory, or refusing such a path. Each breaks a setup that follows the manual of `bbb3013`, whose `--credentials mast1.pem` is such a path. So the bug
+is not inherent, but its fix needs a release that may break that setup.

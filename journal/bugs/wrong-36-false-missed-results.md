@@ -60,3 +60,14 @@ Sketch of a fix:
 The sketch was checked against the code, but is not implemented. A count travels only in the reply to `OpenCursor`; the gateway, the API's `resultQueue` and the Go client each pass it on once.
 So it needs a new message on an open subscription, a stored flag in the cursor, and counts by deleted task in the API and both clients, all behind protocol 4.
 `is_missed_count_partial` alone would be a warning, which running consumers that have missed nothing would get too.
+
+## The late warning
+
+Half of that sketch is now implemented, so no stall loses the warning.
+
+- **Fix:** a reply says when its count is partial, and the gateway then asks again every 5 s. A count that is added later is stored with the index of its record. Every reply repeats it
+  until an acknowledgement has a cursor index of at least that, which only a client that has got such a reply can have. So a later run is told too, although the consumer has acknowledged results.
+- **Cost:** one request every 5 s for each subscription to the counting partition, while the inheritance is incomplete. A stream's consumer is told once more in its next run.
+- **Test:** `TestNewConsumerIsToldOnceTheLastReportHasAQuorum`.
+- **Still open, and not inherent:** the warning waits for the update, and overlapping updates can give a wrong count. Counts by deleted task would fix the first and most of the second. They need the list of those tasks
+  in each cursor, and the present rule beside them for protocol 3 and for the clients of `bbb3013`, which add all counts.

@@ -170,7 +170,8 @@ func (c *consumeSession) takeResponse(route *furrowv1.Route) (response *furrowv1
 	if !wire.IsKeepalive(response) && c.results.isTaskDeleted() && c.loop.Call(c.ctx, c.routes.updateRoute) != nil {
 		return &furrowv1.ConsumeStreamResponse{Route: route}, true
 	}
-	response.MissedCount, response.Layout = c.results.takeMissedCount(), c.takeLayout()
+	response.MissedCount, _ = c.results.takeMissedCount()
+	response.Layout = c.takeLayout()
 	c.clientCursorIndex = cmp.Or(c.clientCursorIndex, response.GetCursorIndex())
 	return response, wire.IsKeepalive(response)
 }

@@ -120,10 +120,11 @@ func (s *server) Fetch(
 		err = f.waitForRegistration(ctx, changed, consumer)
 	}
 	for _, partition := range f.partitions {
-		if count := partition.queue.takeMissedCount(); count > 0 {
+		count, noticeIndex := partition.queue.takeMissedCount()
+		if count > 0 {
 			f.response.MissedCount, f.response.MissedCounts[partition.idPrefix] = f.response.MissedCount+count, count
 		}
-		partition.cursor.CursorIndex = partition.queue.getCursorIndex()
+		partition.cursor.CursorIndex = max(partition.queue.getCursorIndex(), noticeIndex)
 		f.response.CursorIndexes[partition.idPrefix] = partition.cursor.GetCursorIndex()
 	}
 	return buildResponse(f.response, cmp.Or(err, s.checkFetchedRevision(ctx, request.Msg, f, pipeline)))

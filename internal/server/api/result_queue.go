@@ -33,6 +33,7 @@ type resultQueue struct {
 	initialEnd    uint64
 	takenSequence uint64
 	missedCount   uint64
+	noticeIndex   uint64
 	progressTime  time.Time
 	// isOpen means that the consumer's cursor has committed, and hasAcknowledged that the consumer has moved it before.
 	isOpen, hasAcknowledged bool
@@ -63,6 +64,10 @@ func (s *server) subscribe(
 			q.recordOpening(startSequence)
 			changed.notify()
 		}
+		q.subscription.OnMissed = func() {
+			q.recordMissedCount()
+			changed.notify()
+		}
 	})
 	return q
 }
@@ -70,9 +75,15 @@ func (s *server) subscribe(
 func (q *resultQueue) recordOpening(startSequence uint64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.startSequence, q.missedCount = startSequence, q.subscription.MissedCount()
+	q.startSequence, q.missedCount, q.noticeIndex = startSequence, q.subscription.MissedCount(), q.subscription.NoticeIndex()
 	q.isOpen, q.hasAcknowledged = true, startSequence > q.missedCount
 	q.cursorIndex = cmp.Or(q.cursorIndex, q.subscription.CursorIndex())
+}
+
+func (q *resultQueue) recordMissedCount() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.missedCount, q.noticeIndex = q.subscription.MissedCount(), q.subscription.NoticeIndex()
 }
 
 func (q *resultQueue) recordProgress() {
@@ -193,12 +204,12 @@ func (q *resultQueue) takeResults(maxCount, maxBytes int) (taken []*furrowv1.Res
 	return taken, encodedBytes
 }
 
-// takeMissedCount returns gateway.Subscription.MissedCount once.
-func (q *resultQueue) takeMissedCount() (count uint64) {
+// takeMissedCount returns each value of gateway.Subscription.MissedCount once, with its NoticeIndex.
+func (q *resultQueue) takeMissedCount() (count, noticeIndex uint64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	count, q.missedCount = q.missedCount, 0
-	return count
+	return count, q.noticeIndex
 }
 
 func (q *resultQueue) isEmpty() bool {

@@ -64,9 +64,10 @@ func (t *CursorTable) openCursor(c *request.Call, open *proxypb.OpenCursor) {
 
 	t.registerConsumer(&steplogpb.Cursor{Edge: open.Edge, Consumer: open.Consumer, Scope: open.Scope, DeletedCount: cursor.DeletedCount})
 	reply := &proxypb.Reply{Position: start.Encode(), EndSequence: end.Sequence, CursorIndex: t.Appender.GetNextIndex() - 1}
-	if cursor.Sequence == cursor.MissedCount { // Until it acknowledges, the consumer may not have received an earlier reply.
-		reply.MissedCount = cursor.MissedCount + cursor.DeletedCount
+	if cursor.Sequence == cursor.MissedCount || cursor.NoticeIndex != 0 { // Until it acknowledges, the consumer may not have received an earlier reply.
+		reply.MissedCount, reply.NoticeIndex = cursor.MissedCount+cursor.DeletedCount, cursor.NoticeIndex
 	}
+	reply.IsMissedCountPartial = t.Env.Control.State().HasProtocol4() && t.isDeletedCountUnknown(edge, open.Consumer, open.Scope)
 	t.Appender.ConfirmOwnership(func() { c.Complete(reply) })
 }
 
@@ -108,6 +109,7 @@ func (t *CursorTable) setCursor(c *request.Call, change *steplogpb.Cursor) {
 		return
 	case sequence > cursor.Sequence:
 		change.Position = t.Outbox.FindPosition(edge, sequence, cursor.Position).Encode()
+		change.HasReceivedNotice = cursor.NoticeIndex != 0 && cursor.NoticeIndex <= c.GetMaxStartIndex()
 		t.appendCursor(change)
 	}
 	c.CompleteAfterCommit()

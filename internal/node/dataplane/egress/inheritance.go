@@ -97,12 +97,17 @@ func (t *CursorTable) AdvanceInheritance() {
 // deferSubscription delays the creation of a cursor until the task can tell whether its consumer has missed the messages
 // of deleted tasks. maxSubscriptionDeferral bounds that, so that consumers continue without a quorum.
 func (t *CursorTable) deferSubscription(c *request.Call, edge steplog.Edge, consumer string, scope furrowv1.ConsumerScope) (isDeferred bool) {
-	if t.hasDeferralExpired || !t.awaitsReports(edge) || t.countRepresentedOutputs(edge, consumer, scope) == 0 {
+	if t.hasDeferralExpired || !t.isDeletedCountUnknown(edge, consumer, scope) {
 		return false
 	}
 	t.deferredCalls = append(t.deferredCalls, c)
 	t.deferralAlarm.FireWithin(maxSubscriptionDeferral)
 	return true
+}
+
+// isDeletedCountUnknown reports whether a pending report decides if the task counts any deleted messages for consumer.
+func (t *CursorTable) isDeletedCountUnknown(edge steplog.Edge, consumer string, scope furrowv1.ConsumerScope) bool {
+	return t.awaitsReports(edge) && t.countRepresentedOutputs(edge, consumer, scope) > 0
 }
 
 func (t *CursorTable) executeDeferredCalls() {
@@ -149,7 +154,11 @@ func (t *CursorTable) addDeletedCounts(edge steplog.Edge, placeholder string) {
 	for _, cursor := range listConsumerCursors(state) {
 		isNew := cursor.StartIndex > start.StartIndex || start.Sequence == 0 && len(t.Env.GetStageLayout().Inheritances) == 1
 		if count := t.countDeletedMessages(edge, cursor.Consumer, cursor.Scope); cursor.Edge == edge && isNew && count > cursor.DeletedCount {
-			t.appendCursor(&steplogpb.Cursor{Edge: uint32(edge), Consumer: cursor.Consumer, Position: cursor.Encode(), DeletedCount: count})
+			raised := &steplogpb.Cursor{Edge: uint32(edge), Consumer: cursor.Consumer, Position: cursor.Encode(), DeletedCount: count}
+			if t.Env.Control.State().HasProtocol4() {
+				raised.NoticeIndex = t.Appender.GetNextIndex()
+			}
+			t.appendCursor(raised)
 		}
 	}
 }

@@ -77,6 +77,8 @@ type ConsumerHistory struct {
 type Subscription struct {
 	// OnOpen, if set, runs before the first delivery, when the consumer's cursor has committed. The results follow startSequence.
 	OnOpen func(startSequence uint64)
+	// OnMissed, if set, runs when MissedCount rises after OnOpen.
+	OnMissed func()
 	// OnProgress, if set, runs when the owner has sent something, but not the end of a result.
 	OnProgress func()
 	// WindowBytes may be lowered until the cursor is open.
@@ -92,6 +94,7 @@ type Subscription struct {
 	deliver     func(results []Result, endSequence uint64, err error)
 	endSequence uint64
 	missedCount uint64
+	noticeIndex uint64
 	cursorIndex uint64
 	cancelOpen  func()
 	hasEnded    bool
@@ -136,7 +139,8 @@ func (g *Gateway) ConsumeWithScope(
 			return
 		}
 		start := steplog.DecodePosition(reply.Position)
-		s.endSequence, s.missedCount, s.cursorIndex = reply.EndSequence, reply.MissedCount, reply.CursorIndex
+		s.endSequence, s.cursorIndex = reply.EndSequence, reply.CursorIndex
+		s.recordMissedCount(g, open, reply)
 		if s.OnOpen != nil {
 			s.OnOpen(start.Sequence)
 		}
@@ -165,10 +169,6 @@ func (s *Subscription) Resume() {
 		start()
 	}
 }
-
-// MissedCount returns how many results were released before the consumer first subscribed, or 0 if it has acknowledged
-// one since. It is valid from the first delivery.
-func (s *Subscription) MissedCount() uint64 { return s.missedCount }
 
 // CursorIndex returns a log index at which the consumer's cursor existed. It is valid from OnOpen.
 func (s *Subscription) CursorIndex() uint64 { return s.cursorIndex }

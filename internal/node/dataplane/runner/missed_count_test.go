@@ -80,13 +80,49 @@ func TestNewConsumerIsToldWhileTheInheritanceLacksAQuorum(t *testing.T) {
 	require.EqualValues(t, 10, startUnfinishedRescale(t).sumMissedCounts("new", secondSinkIndex, thirdSinkIndex))
 }
 
-func TestNewConsumerIsToldWhileTheLastReportLacksAQuorum(t *testing.T) {
-	t.Parallel()
+// startUnfinishedLastReport ends the quorum after the old sink has logged its report.
+func startUnfinishedLastReport(t *testing.T) *fixture {
 	f, _ := startChainWithDeletedSink(t, "\n- {name: first, inputs: [middle], handler: identity}")
 	f.publish(3, 0)
 	f.World.RunFor(5 * time.Second)
 	f.updatePipeline(formatChain("handler: number"))
-	knownbug.ExpectFailure(t, "WRONG-36", f.interruptInheritance().sumMissedCounts("new", secondSinkIndex, thirdSinkIndex) == 10)
+	return f.interruptInheritance()
+}
+
+func TestNewConsumerIsToldWhileTheLastReportLacksAQuorum(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "WRONG-36", startUnfinishedLastReport(t).sumMissedCounts("new", secondSinkIndex, thirdSinkIndex) == 10)
+}
+
+func TestNewConsumerIsToldOnceTheLastReportHasAQuorum(t *testing.T) {
+	t.Parallel()
+	f := startUnfinishedLastReport(t)
+	id, through := f.findTask("sink"), f.DrawActiveNode().Gateway
+	require.Zero(t, f.sumMissedCounts("new", secondSinkIndex))
+	toldCounts, subscriptions := map[string]uint64{}, map[string]*gateway.Subscription{}
+	for _, name := range []string{"new", "consumer"} {
+		subscriptions[name] = through.Consume(id, gateway.OutputResults, name, nil, func([]gateway.Result, uint64, error) {})
+		subscriptions[name].OnMissed = func() { toldCounts[name] += subscriptions[name].MissedCount() }
+	}
+	f.publish(3, 0)
+	f.World.RunFor(12 * time.Second)
+	acknowledge := func(sequence, cursorIndex uint64) {
+		require.NoError(t, f.Await(func(done func(error)) {
+			through.AcknowledgeCursor(id, gateway.OutputResults, "new", gateway.ConsumerHistory{CursorIndex: cursorIndex}, sequence, done)
+		}))
+	}
+	acknowledge(1, subscriptions["new"].CursorIndex())
+	require.Empty(t, toldCounts)
+
+	f.World.Intercept = nil
+	f.World.RunFor(30 * time.Second)
+	require.Equal(t, map[string]uint64{"new": 10}, toldCounts)
+	acknowledge(2, subscriptions["new"].CursorIndex())
+	f.failOver(id)
+	require.EqualValues(t, 10, f.sumMissedCounts("new", thirdSinkIndex), "that acknowledgement may precede the notice")
+	through = f.DrawActiveNode().Gateway
+	acknowledge(3, subscriptions["new"].NoticeIndex())
+	require.Zero(t, f.sumMissedCounts("new", thirdSinkIndex))
 }
 
 func TestConsumerThatFirstSubscribesDuringAReplacementIsToldOnce(t *testing.T) {

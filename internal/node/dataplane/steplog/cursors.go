@@ -21,7 +21,9 @@ type Cursor struct {
 	MissedCount uint64
 	// DeletedCount is the number of further messages that it had missed in deleted tasks.
 	DeletedCount uint64
-	Scope        furrowv1.ConsumerScope
+	// NoticeIndex, if not 0, is the index of a record that has raised DeletedCount, which the consumer may not know yet.
+	NoticeIndex uint64
+	Scope       furrowv1.ConsumerScope
 	// StartIndex is the index of the record that created the cursor, or 0 if that is unknown.
 	StartIndex uint64
 }
@@ -66,6 +68,9 @@ func (s *State) storeCursor(encoded *steplogpb.Cursor, missedCount, startIndex u
 	}
 	previous, _ := s.Cursor(cursor.Edge, cursor.Consumer)
 	cursor.Scope, cursor.DeletedCount = max(previous.Scope, encoded.Scope), max(previous.DeletedCount, encoded.DeletedCount)
+	if !encoded.HasReceivedNotice {
+		cursor.NoticeIndex = max(previous.NoticeIndex, encoded.NoticeIndex)
+	}
 	s.cursors[cursorKey{cursor.Edge, cursor.Consumer}] = cursor
 }
 

@@ -48,7 +48,7 @@ func (s *State) encode() *steplogpb.State {
 	for _, cursor := range s.ListCursors() {
 		encoded.Cursors = append(encoded.Cursors, &steplogpb.Cursor{
 			Edge: uint32(cursor.Edge), Consumer: cursor.Consumer, Position: cursor.Encode(), MissedCount: cursor.MissedCount, StartIndex: cursor.StartIndex,
-			Scope: cursor.Scope, DeletedCount: cursor.DeletedCount,
+			Scope: cursor.Scope, DeletedCount: cursor.DeletedCount, NoticeIndex: cursor.NoticeIndex,
 		})
 	}
 	for _, message := range s.deadLetters.messages {

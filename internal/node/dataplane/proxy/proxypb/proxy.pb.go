@@ -1830,6 +1830,10 @@ type Reply struct {
 	EndSequence uint64                 `protobuf:"varint,6,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
 	// Answers OpenCursor until the first acknowledgement: the messages that were released before the cursor existed.
 	MissedCount uint64 `protobuf:"varint,50,opt,name=missed_count,json=missedCount,proto3" json:"missed_count,omitempty"`
+	// With missed_count: the task cannot tell yet whether the consumer has missed the messages of deleted tasks.
+	IsMissedCountPartial bool `protobuf:"varint,190,opt,name=is_missed_count_partial,json=isMissedCountPartial,proto3" json:"is_missed_count_partial,omitempty"`
+	// If not 0, missed_count is repeated until an acknowledgement has at least this max_start_index.
+	NoticeIndex uint64 `protobuf:"varint,191,opt,name=notice_index,json=noticeIndex,proto3" json:"notice_index,omitempty"`
 	// Answers OpenCursor: the index of a committed entry at which the cursor existed.
 	CursorIndex uint64                `protobuf:"varint,51,opt,name=cursor_index,json=cursorIndex,proto3" json:"cursor_index,omitempty"`
 	Producers   []*steplogpb.Producer `protobuf:"bytes,20,rep,name=producers,proto3" json:"producers,omitempty"`
@@ -1924,6 +1928,20 @@ func (x *Reply) GetEndSequence() uint64 {
 func (x *Reply) GetMissedCount() uint64 {
 	if x != nil {
 		return x.MissedCount
+	}
+	return 0
+}
+
+func (x *Reply) GetIsMissedCountPartial() bool {
+	if x != nil {
+		return x.IsMissedCountPartial
+	}
+	return false
+}
+
+func (x *Reply) GetNoticeIndex() uint64 {
+	if x != nil {
+		return x.NoticeIndex
 	}
 	return 0
 }
@@ -2133,7 +2151,7 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x03 \x01(\x04H\x00R\rafterSequence\x88\x01\x01\x12.\n" +
 	"\x05scope\x18< \x01(\x0e2\x18.furrow.v1.ConsumerScopeR\x05scope\x12\x1a\n" +
 	"\brevision\x18= \x01(\x04R\brevisionB\x11\n" +
-	"\x0f_after_sequence\"\xff\x04\n" +
+	"\x0f_after_sequence\"\xdb\x05\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x122\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x18.furrow.proxy.v1.OutcomeR\aoutcome\x12,\n" +
@@ -2141,7 +2159,9 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\bproducer\x18\x04 \x01(\v2\x1b.furrow.steplog.v1.ProducerR\bproducer\x127\n" +
 	"\bposition\x18\x05 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12!\n" +
 	"\fend_sequence\x18\x06 \x01(\x04R\vendSequence\x12!\n" +
-	"\fmissed_count\x182 \x01(\x04R\vmissedCount\x12!\n" +
+	"\fmissed_count\x182 \x01(\x04R\vmissedCount\x126\n" +
+	"\x17is_missed_count_partial\x18\xbe\x01 \x01(\bR\x14isMissedCountPartial\x12\"\n" +
+	"\fnotice_index\x18\xbf\x01 \x01(\x04R\vnoticeIndex\x12!\n" +
 	"\fcursor_index\x183 \x01(\x04R\vcursorIndex\x129\n" +
 	"\tproducers\x18\x14 \x03(\v2\x1b.furrow.steplog.v1.ProducerR\tproducers\x12\x1d\n" +
 	"\n" +

@@ -1661,6 +1661,25 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NoticeIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NoticeIndex))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.IsMissedCountPartial {
+		i--
+		if m.IsMissedCountPartial {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.LacksPayload {
 		i--
 		if m.LacksPayload {
@@ -2664,6 +2683,12 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.LacksPayload {
 		n += 3
+	}
+	if m.IsMissedCountPartial {
+		n += 3
+	}
+	if m.NoticeIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NoticeIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6746,6 +6771,45 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksPayload = bool(v != 0)
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMissedCountPartial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMissedCountPartial = bool(v != 0)
+		case 191:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoticeIndex", wireType)
+			}
+			m.NoticeIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NoticeIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

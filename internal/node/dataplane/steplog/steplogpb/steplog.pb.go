@@ -2011,6 +2011,10 @@ type Cursor struct {
 	Scope v1.ConsumerScope `protobuf:"varint,60,opt,name=scope,proto3,enum=furrow.v1.ConsumerScope" json:"scope,omitempty"`
 	// When the cursor is created, and in a checkpoint: the messages of deleted tasks that the consumer has missed.
 	DeletedCount uint64 `protobuf:"varint,61,opt,name=deleted_count,json=deletedCount,proto3" json:"deleted_count,omitempty"`
+	// From protocol version 4, if deleted_count was raised later and the consumer may not know it: the index of that record.
+	NoticeIndex uint64 `protobuf:"varint,190,opt,name=notice_index,json=noticeIndex,proto3" json:"notice_index,omitempty"`
+	// Resets notice_index.
+	HasReceivedNotice bool `protobuf:"varint,191,opt,name=has_received_notice,json=hasReceivedNotice,proto3" json:"has_received_notice,omitempty"`
 	// Only in a checkpoint: the index of the record that created the cursor, or 0 if unknown.
 	StartIndex    uint64 `protobuf:"varint,51,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2094,6 +2098,20 @@ func (x *Cursor) GetDeletedCount() uint64 {
 		return x.DeletedCount
 	}
 	return 0
+}
+
+func (x *Cursor) GetNoticeIndex() uint64 {
+	if x != nil {
+		return x.NoticeIndex
+	}
+	return 0
+}
+
+func (x *Cursor) GetHasReceivedNotice() bool {
+	if x != nil {
+		return x.HasReceivedNotice
+	}
+	return false
 }
 
 func (x *Cursor) GetStartIndex() uint64 {
@@ -2976,7 +2994,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x11delay_nanoseconds\x18\x04 \x01(\x03R\x10delayNanoseconds\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x05 \x01(\x03R\x12elapsedNanoseconds\x12\x1d\n" +
 	"\n" +
-	"message_id\x18\x06 \x01(\tR\tmessageId\"\xa9\x02\n" +
+	"message_id\x18\x06 \x01(\tR\tmessageId\"\xfe\x02\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\rR\x04edge\x12\x1a\n" +
 	"\bconsumer\x18\x02 \x01(\tR\bconsumer\x127\n" +
@@ -2985,7 +3003,9 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"is_deleted\x18\x04 \x01(\bR\tisDeleted\x12!\n" +
 	"\fmissed_count\x182 \x01(\x04R\vmissedCount\x12.\n" +
 	"\x05scope\x18< \x01(\x0e2\x18.furrow.v1.ConsumerScopeR\x05scope\x12#\n" +
-	"\rdeleted_count\x18= \x01(\x04R\fdeletedCount\x12\x1f\n" +
+	"\rdeleted_count\x18= \x01(\x04R\fdeletedCount\x12\"\n" +
+	"\fnotice_index\x18\xbe\x01 \x01(\x04R\vnoticeIndex\x12/\n" +
+	"\x13has_received_notice\x18\xbf\x01 \x01(\bR\x11hasReceivedNotice\x12\x1f\n" +
 	"\vstart_index\x183 \x01(\x04R\n" +
 	"startIndex\"\xbd\x01\n" +
 	"\aFailure\x12\x1d\n" +

@@ -1810,6 +1810,25 @@ func (m *Cursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasReceivedNotice {
+		i--
+		if m.HasReceivedNotice {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.NoticeIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NoticeIndex))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.DeletedCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletedCount))
 		i--
@@ -3258,6 +3277,12 @@ func (m *Cursor) SizeVT() (n int) {
 	}
 	if m.DeletedCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeletedCount))
+	}
+	if m.NoticeIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NoticeIndex))
+	}
+	if m.HasReceivedNotice {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8019,6 +8044,45 @@ func (m *Cursor) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoticeIndex", wireType)
+			}
+			m.NoticeIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NoticeIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 191:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasReceivedNotice", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasReceivedNotice = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
