@@ -17,8 +17,8 @@ const (
 	minCellSeparation = 3 * time.Millisecond
 	// minSurveyCount keeps one wrong measurement from changing the placement of the whole fleet.
 	minSurveyCount = 2
-	// The nearest minAdjacentCount cells count as adjacent, even those behind another. They take all tasks of a lost cell, and
-	// two alone would be full for seconds.
+	// The nearest minAdjacentCount cells count as adjacent, even those behind another, and so do all that are within an eighth of
+	// the last one's round trip. They take all tasks of a lost cell, and fewer would be full for seconds.
 	minAdjacentCount = 4
 	// MaxHopCount is the highest result of CountHops.
 	MaxHopCount = 8
@@ -69,7 +69,7 @@ func (s *Survey) CountHops(roundTrip time.Duration) int {
 		return 0
 	}
 	nearest, adjacentCount := separate[0].RoundTrip, max(len(s.ListLinkedCells()), min(minAdjacentCount, len(separate)))
-	if roundTrip <= separate[adjacentCount-1].RoundTrip {
+	if roundTrip <= separate[adjacentCount-1].RoundTrip*9/8 {
 		return 1
 	}
 	return int(min(max(2, (2*roundTrip+nearest/2)/nearest-1), MaxHopCount))
