@@ -25,6 +25,9 @@ type Network struct {
 	routes             map[string]*route
 	// watchedRoutes may have unacknowledged messages. One timer runs while there are any.
 	watchedRoutes []*route
+	// dialedRelays is the result of listDialedRelays until nextDialTime.
+	dialedRelays []string
+	nextDialTime time.Duration
 }
 
 // NewNetwork wraps env.Network. Only the services that are handled through the result are relayed.

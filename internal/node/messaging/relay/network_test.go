@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -28,7 +29,7 @@ type testCluster struct {
 	contactedNames []string
 }
 
-func startTestCluster() *testCluster {
+func startTestCluster(furtherNames ...string) *testCluster {
 	c := &testCluster{World: sim.NewWorld(1), networks: map[string]*Network{}, class: platform.ClassData}
 	c.Link = sim.Link{Delay: 20 * time.Millisecond}
 	c.Intercept = func(packet sim.Packet) bool {
@@ -38,7 +39,7 @@ func startTestCluster() *testCluster {
 		return true
 	}
 	authority := controltest.NewAuthority()
-	for _, name := range []string{"a", "b", "c", "d", "e"} {
+	for _, name := range append([]string{"a", "b", "c", "d", "e"}, furtherNames...) {
 		c.AddHost(name, func(env platform.Env) {
 			c.networks[name] = NewNetwork(env, authority.Join(env, controlstate.Node{}).State())
 			c.networks[name].Handle(platform.ServiceDelivery, func(ident.Member, []byte) { c.receivedCount++ })
@@ -144,4 +145,21 @@ func TestOverloadedNodeDefersItsSearchButFindsARelay(t *testing.T) {
 	c.sendMessages(5 * time.Second)
 	require.True(t, c.networks["a"].MeasureUplink().IsBehind())
 	require.NotEqual(t, "b", c.networks["a"].findFirstHop("b"))
+}
+
+func TestIsolatedNodeDialsFewRelaysForAllItsRoutes(t *testing.T) {
+	var names []string
+	for index := range 200 {
+		names = append(names, fmt.Sprint("n", index))
+	}
+	c, peers := startTestCluster(names...), names[:20]
+	c.Link.HasTransport = true
+	c.Isolate("a")
+	for _, name := range peers {
+		c.networks["a"].Send(name, platform.ServiceDelivery, platform.ClassData, &relaypb.Message{})
+	}
+	const checkCount = 3
+	c.RunFor(checkCount * checkTimeoutCount * c.networks["a"].TimeScale().FailureTimeout())
+	require.Greater(t, len(c.contactedNames), len(peers))
+	require.LessOrEqual(t, len(c.contactedNames), len(peers)+checkCount*candidateCount)
 }
