@@ -54,6 +54,9 @@ type fakeCluster struct {
 	cursors       [partitionCount]uint64
 	sentCount     int
 	trimmedCount  int
+	priority      furrowv1.Priority
+	// streamCounts, if set, counts the streams by their header Priority.
+	streamCounts map[string]int
 	// hasCells enables Locate. clientCell is the last one that a producer has announced, and locateCount counts the calls.
 	hasCells    bool
 	clientCell  string
@@ -283,7 +286,11 @@ func serveFakeStream[Request, Response any, ResponsePointer interface {
 	ctx context.Context, n *fakeNode, stream *connect.BidiStream[Request, Response],
 	handleRequest func(*Request) error, takeResponse func(*furrowv1.Route) ResponsePointer,
 ) error {
-	n.runLocked(func() { n.streamCount++ })
+	n.runLocked(func() {
+		if n.streamCount++; n.streamCounts != nil {
+			n.streamCounts[stream.RequestHeader().Get("Priority")]++
+		}
+	})
 	defer n.runLocked(func() { n.streamCount-- })
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
@@ -313,7 +320,7 @@ func serveFakeStream[Request, Response any, ResponsePointer interface {
 				if n.prefersItself {
 					route.PreferredAddress = n.address
 				}
-				route.IsDetached = n.isDetached.Load()
+				route.IsDetached, route.Priority = n.isDetached.Load(), n.priority
 				keepaliveTime = time.Now().Add(n.timeScale.KeepaliveInterval())
 			}
 			response = takeResponse(route)

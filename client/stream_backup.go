@@ -13,7 +13,7 @@ import (
 // maintainBackup keeps the backup stream on the fallback node. It returns false if it must be called again later.
 func (s *streamSupervisor) maintainBackup(ctx context.Context) (isSettled bool) {
 	address := s.route.GetFallbackAddress()
-	if s.backup != nil && s.backup.endpoint.address != address {
+	if s.backup != nil && (s.backup.endpoint.address != address || s.backup.priority != s.getPriority()) {
 		s.backup.cancel(nil)
 		s.backup = nil
 	}

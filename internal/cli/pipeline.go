@@ -206,12 +206,12 @@ func listPipelines(ctx context.Context, in *invocation) error {
 		return err
 	}
 	return printValue(in.Command, &furrowv1.ListPipelinesResponse{Pipelines: pipelines}, func() {
-		header := table.Row{"name", "revision", "paused", "stages", "tasks", "health", "lag"}
+		header := table.Row{"name", "revision", "paused", "stages", "tasks", "health", "lag", "priority"}
 		printTable(in.Command, header, pipelines, func(p *furrowv1.Pipeline) table.Row {
 			condition := p.GetHealth()
 			return table.Row{
 				p.GetName(), p.GetRevision(), formatBool(p.GetIsPaused()), len(p.GetSpec().GetStages()), countTasks(p.GetSpec()),
-				condition.GetState(), formatLag(condition.LagMs),
+				condition.GetState(), formatLag(condition.LagMs), spec.FormatPriority(p.GetSpec().GetPriority()),
 			}
 		})
 		for _, pipeline := range pipelines {
@@ -236,6 +236,9 @@ func showPipelineStatus(ctx context.Context, in *invocation) error {
 		})
 		printPerNodeStages(in.Command, status.GetPerNodeStages())
 		printExpiredCounts(in.Command, status)
+		if priority := status.GetPriority(); priority != furrowv1.Priority_PRIORITY_NORMAL {
+			in.Printf("Priority: %s.\n", spec.FormatPriority(priority))
+		}
 		printHealth(in.Command, status.GetName(), status.GetHealth())
 	})
 }

@@ -13,6 +13,7 @@ type Uplink struct {
 	// node's own traffic is sized by it, because BytesPerSecond only grows with that traffic.
 	MaxBytesPerSecond int64
 	// Backlog is how long the link needs for the unsent ClassUrgent and ClassData messages to peers that acknowledge.
+	// It omits those of bulk pipelines, which delay no others.
 	Backlog time.Duration
 	// Outbound and Inbound follow the queues of the radio itself, which Backlog does not include.
 	Outbound, Inbound LinkLoad

@@ -284,6 +284,8 @@ func (c *cluster) requireRefusalOfArtifacts() {
 		c.requireFailure("CONFLICT.*needs protocol version 4", "value", "secret", "set", "early", "--address", node.APIAddress)
 		c.requireFailure("CONFLICT.*secrets needs protocol version 4", "{name: early, stages: [{name: run, handler: identity, secrets: {KEY: early}}]}",
 			"pipeline", "submit", "-", "--address", node.APIAddress)
+		c.requireFailure("CONFLICT.*priority needs protocol version 4", "{name: early, priority: bulk, stages: [{name: run, handler: identity}]}",
+			"pipeline", "submit", "-", "--address", node.APIAddress)
 		for _, key := range []string{"placement: per_node", "constraints: {class: [drone, tractor]}"} {
 			c.requireFailure("CONFLICT.*needs protocol version 4", "{name: early, stages: [{name: run, handler: identity, "+key+"}]}",
 				"pipeline", "submit", "-", "--address", node.APIAddress)

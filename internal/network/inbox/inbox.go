@@ -1,5 +1,5 @@
-// Package inbox passes received messages to their handlers on the event loop, heartbeats and urgent messages first. While the
-// handlers are behind, it lets the loop read its socket and run its timers.
+// Package inbox passes received messages to their handlers on the event loop, heartbeats and urgent messages first, and the others
+// by priority. While the handlers are behind, it lets the loop read its socket and run its timers.
 package inbox
 
 import (
@@ -13,6 +13,9 @@ import (
 // MessageOverheadBytes is charged for each queued message, so that empty messages are bounded too.
 const MessageOverheadBytes = 96
 
+// maxSkipCount messages of higher priorities may pass a waiting one.
+const maxSkipCount = 15
+
 // Loop is the part of *eventloop.Loop that an Inbox uses.
 type Loop interface {
 	Now() time.Duration
@@ -24,7 +27,9 @@ type Loop interface {
 type Message struct {
 	From    ident.Member
 	Service platform.Service
-	Payload []byte
+	// Priority is ignored for a heartbeat or an urgent message.
+	Priority ident.Priority
+	Payload  []byte
 
 	arrivalTime time.Duration
 }
@@ -36,6 +41,8 @@ type queue struct {
 	messages    []Message
 	headIndex   int
 	queuedBytes int
+	// skipCount is the number of messages of higher priorities that have been handled since the last one of this queue.
+	skipCount int
 }
 
 func (q *queue) pop() Message {
@@ -55,8 +62,10 @@ type Inbox struct {
 	dispatch func()
 	isPosted bool
 
-	urgent, regular queue
-	urgentDelay     time.Duration
+	urgent queue
+	// regular is indexed by ident.Priority.GetRank.
+	regular     [ident.PriorityCount]queue
+	urgentDelay time.Duration
 }
 
 // New returns an empty inbox whose messages loop passes to handle.
@@ -66,25 +75,44 @@ func New(loop Loop, handle func(Message)) *Inbox {
 	return b
 }
 
-func (b *Inbox) selectQueue(class platform.Class) *queue {
+// HasCapacity reports whether less than limit bytes wait of the urgent classes, or of the others, whichever includes class.
+func (b *Inbox) HasCapacity(class platform.Class, limit int) bool {
 	if class <= platform.ClassUrgent {
-		return &b.urgent
+		return b.urgent.queuedBytes < limit
 	}
-	return &b.regular
+	return b.countRegularBytes() < limit
 }
 
-// HasCapacity reports whether the queue of class holds less than limit bytes.
-func (b *Inbox) HasCapacity(class platform.Class, limit int) bool {
-	return b.selectQueue(class).queuedBytes < limit
+func (b *Inbox) countRegularBytes() (byteCount int) {
+	for index := range b.regular {
+		byteCount += b.regular[index].queuedBytes
+	}
+	return byteCount
+}
+
+// selectRegularQueue returns the queue of the next regular message, of which there must be one.
+func (b *Inbox) selectRegularQueue() (selected *queue) {
+	for index := range b.regular {
+		if q := &b.regular[index]; q.queuedBytes > 0 {
+			if q.skipCount++; selected == nil || q.skipCount > maxSkipCount {
+				selected = q
+			}
+		}
+	}
+	selected.skipCount = 0
+	return selected
 }
 
 // IsEmpty reports whether no message waits.
-func (b *Inbox) IsEmpty() bool { return b.urgent.queuedBytes+b.regular.queuedBytes == 0 }
+func (b *Inbox) IsEmpty() bool { return b.urgent.queuedBytes+b.countRegularBytes() == 0 }
 
 // Push queues message.
 func (b *Inbox) Push(message Message, class platform.Class) {
 	message.arrivalTime = b.loop.Now()
-	q := b.selectQueue(class)
+	q := &b.regular[message.Priority.GetRank()]
+	if class <= platform.ClassUrgent {
+		q = &b.urgent
+	}
 	q.messages, q.queuedBytes = append(q.messages, message), q.queuedBytes+message.size()
 	if !b.isPosted {
 		b.isPosted = true
@@ -104,7 +132,7 @@ func (b *Inbox) dispatchMessages() {
 
 func (b *Inbox) dispatchNext() {
 	if b.urgent.queuedBytes == 0 {
-		b.handle(b.regular.pop())
+		b.handle(b.selectRegularQueue().pop())
 		return
 	}
 	next := b.urgent.pop()
@@ -116,9 +144,11 @@ func (b *Inbox) dispatchNext() {
 func (b *Inbox) GetUrgentDelay() time.Duration { return b.urgentDelay }
 
 // MeasureRegularDelay returns platform.Network.InboxDelay.
-func (b *Inbox) MeasureRegularDelay() time.Duration {
-	if b.regular.queuedBytes == 0 {
-		return 0
+func (b *Inbox) MeasureRegularDelay() (delay time.Duration) {
+	for index := range b.regular {
+		if q := &b.regular[index]; q.queuedBytes > 0 {
+			delay = max(delay, b.loop.Now()-q.messages[q.headIndex].arrivalTime)
+		}
 	}
-	return b.loop.Now() - b.regular.messages[b.regular.headIndex].arrivalTime
+	return delay
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/apernet/quic-go/http3"
 
 	"furrow.example/furrow/internal/base/timescale"
+	"furrow.example/furrow/internal/model/ident"
 )
 
 const (
@@ -25,7 +26,7 @@ const (
 	clientDialCount = 2
 )
 
-// HTTP3Transport is an http.RoundTripper with one connection per address. Requests are full duplex.
+// HTTP3Transport is an http.RoundTripper with one connection per address and priority. Requests are full duplex.
 // It never repeats a request; after a connection fails, the next request dials again.
 type HTTP3Transport struct {
 	endpoint  *Endpoint
@@ -37,7 +38,12 @@ type HTTP3Transport struct {
 	roundTripTime atomic.Int64
 
 	mutex       sync.Mutex
-	connections map[string]*clientConnection
+	connections map[connectionKey]*clientConnection
+}
+
+type connectionKey struct {
+	address  string
+	priority ident.Priority
 }
 
 type clientConnection struct {
@@ -65,7 +71,7 @@ func NewHTTP3Transport(socket net.PacketConn, tlsConfig *tls.Config, getTimeScal
 	t := &HTTP3Transport{
 		endpoint:    NewEndpoint(socket, Options{KeepAlivePeriod: clientKeepAlivePeriod, RestoresOrder: true, GetTimeScale: getTimeScale}),
 		tlsConfig:   withHTTP3Protocol(tlsConfig),
-		connections: map[string]*clientConnection{},
+		connections: map[connectionKey]*clientConnection{},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	return t
@@ -73,7 +79,8 @@ func NewHTTP3Transport(socket net.PacketConn, tlsConfig *tls.Config, getTimeScal
 
 // RoundTrip implements http.RoundTripper.
 func (t *HTTP3Transport) RoundTrip(request *http.Request) (*http.Response, error) {
-	connection, err := t.waitForConnection(request.Context(), net.JoinHostPort(request.URL.Hostname(), cmp.Or(request.URL.Port(), "443")))
+	address := net.JoinHostPort(request.URL.Hostname(), cmp.Or(request.URL.Port(), "443"))
+	connection, err := t.waitForConnection(request.Context(), connectionKey{address, getPriority(request.Header)})
 	if err != nil {
 		if request.Body != nil {
 			_ = request.Body.Close()
@@ -88,18 +95,18 @@ func (t *HTTP3Transport) RoundTrip(request *http.Request) (*http.Response, error
 }
 
 // waitForConnection shares one dial among concurrent requests. Canceling one of them does not cancel the dial.
-func (t *HTTP3Transport) waitForConnection(ctx context.Context, address string) (*clientConnection, error) {
+func (t *HTTP3Transport) waitForConnection(ctx context.Context, key connectionKey) (*clientConnection, error) {
 	t.mutex.Lock()
 	if t.ctx.Err() != nil {
 		t.mutex.Unlock()
 		return nil, net.ErrClosed
 	}
-	connection := t.connections[address]
+	connection := t.connections[key]
 	if connection == nil || connection.hasEnded() {
 		connectionCtx, cancel := context.WithCancel(t.ctx)
 		connection = &clientConnection{cancel: cancel, dialed: make(chan struct{})}
-		t.connections[address] = connection
-		t.running.Go(func() { t.runConnection(connectionCtx, address, connection) })
+		t.connections[key] = connection
+		t.running.Go(func() { t.runConnection(connectionCtx, key, connection) })
 	}
 	t.mutex.Unlock()
 	select {
@@ -110,20 +117,21 @@ func (t *HTTP3Transport) waitForConnection(ctx context.Context, address string) 
 	}
 }
 
-func (t *HTTP3Transport) runConnection(ctx context.Context, address string, connection *clientConnection) {
+func (t *HTTP3Transport) runConnection(ctx context.Context, key connectionKey, connection *clientConnection) {
 	hedgeInterval := t.endpoint.getTimeScale().ComputeHedgeDelay(t.GetRoundTripTime())
-	conn, err := t.endpoint.Dial(ctx, slices.Repeat([]string{address}, clientDialCount), hedgeInterval, t.tlsConfig)
+	conn, err := t.endpoint.Dial(ctx, slices.Repeat([]string{key.address}, clientDialCount), hedgeInterval, t.tlsConfig)
 	if err != nil {
-		t.removeConnection(address, connection)
-		connection.err = fmt.Errorf("dial %s: %w", address, err)
+		t.removeConnection(key, connection)
+		connection.err = fmt.Errorf("dial %s: %w", key.address, err)
 		close(connection.dialed)
 		return
 	}
+	conn.setPriority(key.priority)
 	t.roundTripTime.Store(int64(conn.ConnectionStats().MinRTT))
 	connection.client = (&http3.Transport{DisableCompression: true}).NewClientConn(conn.Conn)
 	t.mutex.Lock()
 	connection.tlsState, connection.conn = new(conn.ConnectionState().TLS), conn
-	connection.err = t.reverifyConnection(address, connection) // ReverifyConnections may have run since the handshake.
+	connection.err = t.reverifyConnection(key, connection) // ReverifyConnections may have run since the handshake.
 	t.mutex.Unlock()
 	close(connection.dialed)
 	select {
@@ -131,29 +139,30 @@ func (t *HTTP3Transport) runConnection(ctx context.Context, address string, conn
 	case <-ctx.Done():
 		_ = conn.CloseWithError(quic.ApplicationErrorCode(http3.ErrCodeNoError), "")
 	}
-	t.removeConnection(address, connection)
+	t.removeConnection(key, connection)
 }
 
-func (t *HTTP3Transport) removeConnection(address string, connection *clientConnection) {
+func (t *HTTP3Transport) removeConnection(key connectionKey, connection *clientConnection) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.removeConnectionLocked(address, connection)
+	t.removeConnectionLocked(key, connection)
 }
 
-func (t *HTTP3Transport) removeConnectionLocked(address string, connection *clientConnection) {
+func (t *HTTP3Transport) removeConnectionLocked(key connectionKey, connection *clientConnection) {
 	connection.cancel()
-	if t.connections[address] == connection {
-		delete(t.connections, address)
+	if t.connections[key] == connection {
+		delete(t.connections, key)
 	}
 }
 
 // CloseConnection fails all requests in progress to address (HOST:PORT). The next request dials again.
 func (t *HTTP3Transport) CloseConnection(address string) {
 	t.mutex.Lock()
-	connection := t.connections[address]
-	t.mutex.Unlock()
-	if connection != nil {
-		t.removeConnection(address, connection)
+	defer t.mutex.Unlock()
+	for priority := range ident.PriorityCount {
+		if key := (connectionKey{address, priority}); t.connections[key] != nil {
+			t.removeConnectionLocked(key, t.connections[key])
+		}
 	}
 }
 
@@ -162,11 +171,11 @@ func (t *HTTP3Transport) GetRoundTripTime() time.Duration {
 	return time.Duration(t.roundTripTime.Load())
 }
 
-// CountReceivedBytes returns the size of all packets that the connection to address has received, in order or not.
-func (t *HTTP3Transport) CountReceivedBytes(address string) uint64 {
+// CountReceivedBytes returns the size of all packets that one connection has received, in order or not.
+func (t *HTTP3Transport) CountReceivedBytes(address string, priority ident.Priority) uint64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if connection := t.connections[address]; connection != nil && connection.conn != nil {
+	if connection := t.connections[connectionKey{address, priority}]; connection != nil && connection.conn != nil {
 		return connection.conn.ConnectionStats().BytesReceived
 	}
 	return 0
@@ -176,19 +185,19 @@ func (t *HTTP3Transport) CountReceivedBytes(address string) uint64 {
 func (t *HTTP3Transport) ReverifyConnections() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for address, connection := range t.connections {
-		_ = t.reverifyConnection(address, connection)
+	for key, connection := range t.connections {
+		_ = t.reverifyConnection(key, connection)
 	}
 }
 
 // reverifyConnection needs the mutex.
-func (t *HTTP3Transport) reverifyConnection(address string, connection *clientConnection) error {
+func (t *HTTP3Transport) reverifyConnection(key connectionKey, connection *clientConnection) error {
 	if t.tlsConfig.VerifyConnection == nil || connection.tlsState == nil {
 		return nil
 	}
 	err := t.tlsConfig.VerifyConnection(*connection.tlsState)
 	if err != nil {
-		t.removeConnectionLocked(address, connection)
+		t.removeConnectionLocked(key, connection)
 	}
 	return err
 }

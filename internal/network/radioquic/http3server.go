@@ -14,6 +14,7 @@ import (
 	"github.com/apernet/quic-go/http3"
 
 	"furrow.example/furrow/internal/base/timescale"
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/network/connlimit"
 )
 
@@ -69,6 +70,9 @@ func (s *HTTP3Server) serveConnection(serverCtx context.Context, conn *Conn) {
 		ctx = s.connContext(ctx, conn.Conn)
 	}
 	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if priority := getPriority(request.Header); priority != ident.PriorityNormal {
+			conn.setPriority(priority)
+		}
 		s.handler.ServeHTTP(coalescingResponseWriter{writer, conn}, request)
 		conn.delayPackets() // The end of the stream follows, and all of a small response.
 	})

@@ -3,6 +3,7 @@ package transport
 import (
 	"time"
 
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -18,7 +19,7 @@ func (t *Transport) MeasureUplink() platform.Uplink {
 			continue
 		}
 		for _, l := range p.lanes {
-			if l.class != platform.ClassBulk {
+			if l.class != platform.ClassBulk && l.priority != ident.PriorityBulk {
 				unsentBytes += p.path.AttributeToUplink(l.countUnsentBytes())
 			}
 		}

@@ -101,11 +101,17 @@ func (p *peer) selectLane(class platform.Class, flow ident.Flow, size int) (*lan
 	case flow.Task != 0:
 		key := flowKey{flow.Task, computeRank(flow.Priority, class)}
 		return p.selectFlowLane(key), key
-	case class == platform.ClassData:
-		return p.lanes[laneData], flowKey{}
 	default:
-		return p.lanes[laneBulk], flowKey{}
+		return p.lanes[selectFixedLane(class)], flowKey{}
 	}
+}
+
+// selectFixedLane returns the lane for ordered messages without a flow.
+func selectFixedLane(class platform.Class) laneID {
+	if class == platform.ClassBulk {
+		return laneBulk
+	}
+	return laneData
 }
 
 // selectFlowLane keeps a flow in its lane until the peer has delivered its last message. Otherwise the flow gets an empty

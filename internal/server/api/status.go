@@ -33,7 +33,7 @@ func (s *server) GetPipelineStatus(
 		return nil, err
 	}
 	status := &furrowv1.PipelineStatus{
-		Name: pipeline.Spec.GetName(), Id: uint64(pipeline.ID), Revision: pipeline.Revision, IsPaused: pipeline.IsPaused,
+		Name: pipeline.Spec.GetName(), Id: uint64(pipeline.ID), Revision: pipeline.Revision, IsPaused: pipeline.IsPaused, Priority: pipeline.Spec.GetPriority(),
 		Health: table.summarizeHealth(pipeline), PerNodeStages: table.perNode[pipeline.ID],
 	}
 	for _, row := range table.rows[pipeline.ID] {

@@ -1894,8 +1894,11 @@ type Route struct {
 	AcceptsRanges bool `protobuf:"varint,240,opt,name=accepts_ranges,json=acceptsRanges,proto3" json:"accepts_ranges,omitempty"`
 	// As in DiscoverResponse.
 	FailureTimeoutMs uint32 `protobuf:"varint,160,opt,name=failure_timeout_ms,json=failureTimeoutMs,proto3" json:"failure_timeout_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// That of the pipeline. An HTTP/3 client uses one connection for each, whose requests have the header "Priority: u=1, i" for
+	// realtime and "Priority: u=5, i" for bulk.
+	Priority      Priority `protobuf:"varint,170,opt,name=priority,proto3,enum=furrow.v1.Priority" json:"priority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
@@ -1975,6 +1978,13 @@ func (x *Route) GetFailureTimeoutMs() uint32 {
 		return x.FailureTimeoutMs
 	}
 	return 0
+}
+
+func (x *Route) GetPriority() Priority {
+	if x != nil {
+		return x.Priority
+	}
+	return Priority_PRIORITY_NORMAL
 }
 
 // TaskReference names one partition of one submission of a pipeline.
@@ -2712,7 +2722,7 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\x0edeleted_groups\x18\xb4\x01 \x03(\rR\rdeletedGroups\x1a=\n" +
 	"\x0fLogIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x99\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xcb\x02\n" +
 	"\x05Route\x12+\n" +
 	"\x11preferred_address\x18\x01 \x01(\tR\x10preferredAddress\x12)\n" +
 	"\x10fallback_address\x18\x02 \x01(\tR\x0ffallbackAddress\x12\x1f\n" +
@@ -2721,7 +2731,8 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\rspare_address\x18\x04 \x01(\tR\fspareAddress\x12\x1b\n" +
 	"\thas_cells\x18n \x01(\bR\bhasCells\x12&\n" +
 	"\x0eaccepts_ranges\x18\xf0\x01 \x01(\bR\racceptsRanges\x12-\n" +
-	"\x12failure_timeout_ms\x18\xa0\x01 \x01(\rR\x10failureTimeoutMs\"\xc3\x01\n" +
+	"\x12failure_timeout_ms\x18\xa0\x01 \x01(\rR\x10failureTimeoutMs\x120\n" +
+	"\bpriority\x18\xaa\x01 \x01(\x0e2\x13.furrow.v1.PriorityR\bpriority\"\xc3\x01\n" +
 	"\rTaskReference\x12\x1f\n" +
 	"\vpipeline_id\x18\x01 \x01(\x04R\n" +
 	"pipelineId\x12\x14\n" +
@@ -2825,8 +2836,9 @@ var file_furrow_v1_message_api_proto_goTypes = []any{
 	nil,                            // 33: furrow.v1.FetchResponse.CursorIndexesEntry
 	nil,                            // 34: furrow.v1.FetchResponse.MissedCountsEntry
 	nil,                            // 35: furrow.v1.DeletionScope.LogIndexesEntry
-	(ConsumerScope)(0),             // 36: furrow.v1.ConsumerScope
-	(*PipelineLayout)(nil),         // 37: furrow.v1.PipelineLayout
+	(Priority)(0),                  // 36: furrow.v1.Priority
+	(ConsumerScope)(0),             // 37: furrow.v1.ConsumerScope
+	(*PipelineLayout)(nil),         // 38: furrow.v1.PipelineLayout
 }
 var file_furrow_v1_message_api_proto_depIdxs = []int32{
 	1,  // 0: furrow.v1.Message.staged:type_name -> furrow.v1.StagedPayload
@@ -2847,22 +2859,23 @@ var file_furrow_v1_message_api_proto_depIdxs = []int32{
 	23, // 15: furrow.v1.DeleteConsumerRequest.scope:type_name -> furrow.v1.DeletionScope
 	23, // 16: furrow.v1.DeleteConsumerResponse.scope:type_name -> furrow.v1.DeletionScope
 	35, // 17: furrow.v1.DeletionScope.log_indexes:type_name -> furrow.v1.DeletionScope.LogIndexesEntry
-	25, // 18: furrow.v1.PublishStreamRequest.task:type_name -> furrow.v1.TaskReference
-	11, // 19: furrow.v1.PublishStreamRequest.previous:type_name -> furrow.v1.ProducerPosition
-	0,  // 20: furrow.v1.PublishStreamRequest.messages:type_name -> furrow.v1.Message
-	2,  // 21: furrow.v1.PublishStreamRequest.range:type_name -> furrow.v1.PayloadRange
-	24, // 22: furrow.v1.PublishStreamResponse.route:type_name -> furrow.v1.Route
-	11, // 23: furrow.v1.PublishStreamResponse.stored:type_name -> furrow.v1.ProducerPosition
-	25, // 24: furrow.v1.ConsumeStreamRequest.task:type_name -> furrow.v1.TaskReference
-	36, // 25: furrow.v1.ConsumeStreamRequest.scope:type_name -> furrow.v1.ConsumerScope
-	24, // 26: furrow.v1.ConsumeStreamResponse.route:type_name -> furrow.v1.Route
-	5,  // 27: furrow.v1.ConsumeStreamResponse.results:type_name -> furrow.v1.Result
-	37, // 28: furrow.v1.ConsumeStreamResponse.layout:type_name -> furrow.v1.PipelineLayout
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	36, // 18: furrow.v1.Route.priority:type_name -> furrow.v1.Priority
+	25, // 19: furrow.v1.PublishStreamRequest.task:type_name -> furrow.v1.TaskReference
+	11, // 20: furrow.v1.PublishStreamRequest.previous:type_name -> furrow.v1.ProducerPosition
+	0,  // 21: furrow.v1.PublishStreamRequest.messages:type_name -> furrow.v1.Message
+	2,  // 22: furrow.v1.PublishStreamRequest.range:type_name -> furrow.v1.PayloadRange
+	24, // 23: furrow.v1.PublishStreamResponse.route:type_name -> furrow.v1.Route
+	11, // 24: furrow.v1.PublishStreamResponse.stored:type_name -> furrow.v1.ProducerPosition
+	25, // 25: furrow.v1.ConsumeStreamRequest.task:type_name -> furrow.v1.TaskReference
+	37, // 26: furrow.v1.ConsumeStreamRequest.scope:type_name -> furrow.v1.ConsumerScope
+	24, // 27: furrow.v1.ConsumeStreamResponse.route:type_name -> furrow.v1.Route
+	5,  // 28: furrow.v1.ConsumeStreamResponse.results:type_name -> furrow.v1.Result
+	38, // 29: furrow.v1.ConsumeStreamResponse.layout:type_name -> furrow.v1.PipelineLayout
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_message_api_proto_init() }

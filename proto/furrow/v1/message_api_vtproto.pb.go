@@ -1735,6 +1735,13 @@ func (m *Route) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.Priority != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Priority))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.FailureTimeoutMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailureTimeoutMs))
 		i--
@@ -2998,6 +3005,9 @@ func (m *Route) SizeVT() (n int) {
 	}
 	if m.FailureTimeoutMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailureTimeoutMs))
+	}
+	if m.Priority != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Priority))
 	}
 	if m.AcceptsRanges {
 		n += 3
@@ -8180,6 +8190,25 @@ func (m *Route) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FailureTimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Priority", wireType)
+			}
+			m.Priority = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Priority |= Priority(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -398,6 +398,7 @@ type PipelineDetail struct {
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Revision uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	IsPaused bool                   `protobuf:"varint,3,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
+	Priority Priority               `protobuf:"varint,170,opt,name=priority,proto3,enum=furrow.v1.Priority" json:"priority,omitempty"`
 	Stages   []*StageSummary        `protobuf:"bytes,4,rep,name=stages,proto3" json:"stages,omitempty"`
 	// At most 100, by health, worst first.
 	Tasks  []*TaskStatus `protobuf:"bytes,5,rep,name=tasks,proto3" json:"tasks,omitempty"`
@@ -457,6 +458,13 @@ func (x *PipelineDetail) GetIsPaused() bool {
 		return x.IsPaused
 	}
 	return false
+}
+
+func (x *PipelineDetail) GetPriority() Priority {
+	if x != nil {
+		return x.Priority
+	}
+	return Priority_PRIORITY_NORMAL
 }
 
 func (x *PipelineDetail) GetStages() []*StageSummary {
@@ -794,7 +802,7 @@ var File_furrow_v1_overview_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_overview_api_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfurrow/v1/overview_api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/cluster_api.proto\x1a\x1afurrow/v1/health_api.proto\x1a\x1cfurrow/v1/per_node_api.proto\x1a\x1cfurrow/v1/pipeline_api.proto\x1a\x19furrow/v1/radio_api.proto\x1a\x1afurrow/v1/secret_api.proto\"H\n" +
+	"\x1cfurrow/v1/overview_api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/cluster_api.proto\x1a\x1afurrow/v1/health_api.proto\x1a\x1cfurrow/v1/per_node_api.proto\x1a\x18furrow/v1/pipeline.proto\x1a\x1cfurrow/v1/pipeline_api.proto\x1a\x19furrow/v1/radio_api.proto\x1a\x1afurrow/v1/secret_api.proto\"H\n" +
 	"\x12GetOverviewRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x16\n" +
 	"\x06filter\x18\x02 \x01(\tR\x06filter\"\x94\x05\n" +
@@ -836,11 +844,12 @@ const file_furrow_v1_overview_api_proto_rawDesc = "" +
 	"\x0fPipelineSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
 	"\bactivity\x18\x02 \x01(\v2\x13.furrow.v1.ActivityR\bactivity\x12)\n" +
-	"\x06health\x18\x03 \x01(\v2\x11.furrow.v1.HealthR\x06health\"\x94\x02\n" +
+	"\x06health\x18\x03 \x01(\v2\x11.furrow.v1.HealthR\x06health\"\xc6\x02\n" +
 	"\x0ePipelineDetail\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1b\n" +
-	"\tis_paused\x18\x03 \x01(\bR\bisPaused\x12/\n" +
+	"\tis_paused\x18\x03 \x01(\bR\bisPaused\x120\n" +
+	"\bpriority\x18\xaa\x01 \x01(\x0e2\x13.furrow.v1.PriorityR\bpriority\x12/\n" +
 	"\x06stages\x18\x04 \x03(\v2\x17.furrow.v1.StageSummaryR\x06stages\x12+\n" +
 	"\x05tasks\x18\x05 \x03(\v2\x15.furrow.v1.TaskStatusR\x05tasks\x12)\n" +
 	"\x06health\x18\x06 \x01(\v2\x11.furrow.v1.HealthR\x06health\x12,\n" +
@@ -909,9 +918,10 @@ var file_furrow_v1_overview_api_proto_goTypes = []any{
 	(*Node)(nil),               // 10: furrow.v1.Node
 	(*RadioStatus)(nil),        // 11: furrow.v1.RadioStatus
 	(*Health)(nil),             // 12: furrow.v1.Health
-	(*TaskStatus)(nil),         // 13: furrow.v1.TaskStatus
-	(*Secret)(nil),             // 14: furrow.v1.Secret
-	(*PerNodeStatus)(nil),      // 15: furrow.v1.PerNodeStatus
+	(Priority)(0),              // 13: furrow.v1.Priority
+	(*TaskStatus)(nil),         // 14: furrow.v1.TaskStatus
+	(*Secret)(nil),             // 15: furrow.v1.Secret
+	(*PerNodeStatus)(nil),      // 16: furrow.v1.PerNodeStatus
 }
 var file_furrow_v1_overview_api_proto_depIdxs = []int32{
 	10, // 0: furrow.v1.Overview.nodes:type_name -> furrow.v1.Node
@@ -924,19 +934,20 @@ var file_furrow_v1_overview_api_proto_depIdxs = []int32{
 	9,  // 7: furrow.v1.Activity.task_counts:type_name -> furrow.v1.Activity.TaskCountsEntry
 	2,  // 8: furrow.v1.PipelineSummary.activity:type_name -> furrow.v1.Activity
 	12, // 9: furrow.v1.PipelineSummary.health:type_name -> furrow.v1.Health
-	5,  // 10: furrow.v1.PipelineDetail.stages:type_name -> furrow.v1.StageSummary
-	13, // 11: furrow.v1.PipelineDetail.tasks:type_name -> furrow.v1.TaskStatus
-	12, // 12: furrow.v1.PipelineDetail.health:type_name -> furrow.v1.Health
-	14, // 13: furrow.v1.PipelineDetail.secrets:type_name -> furrow.v1.Secret
-	2,  // 14: furrow.v1.StageSummary.activity:type_name -> furrow.v1.Activity
-	12, // 15: furrow.v1.StageSummary.health:type_name -> furrow.v1.Health
-	15, // 16: furrow.v1.StageSummary.per_node:type_name -> furrow.v1.PerNodeStatus
-	7,  // 17: furrow.v1.Event.quorum_loss:type_name -> furrow.v1.QuorumLoss
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	13, // 10: furrow.v1.PipelineDetail.priority:type_name -> furrow.v1.Priority
+	5,  // 11: furrow.v1.PipelineDetail.stages:type_name -> furrow.v1.StageSummary
+	14, // 12: furrow.v1.PipelineDetail.tasks:type_name -> furrow.v1.TaskStatus
+	12, // 13: furrow.v1.PipelineDetail.health:type_name -> furrow.v1.Health
+	15, // 14: furrow.v1.PipelineDetail.secrets:type_name -> furrow.v1.Secret
+	2,  // 15: furrow.v1.StageSummary.activity:type_name -> furrow.v1.Activity
+	12, // 16: furrow.v1.StageSummary.health:type_name -> furrow.v1.Health
+	16, // 17: furrow.v1.StageSummary.per_node:type_name -> furrow.v1.PerNodeStatus
+	7,  // 18: furrow.v1.Event.quorum_loss:type_name -> furrow.v1.QuorumLoss
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_overview_api_proto_init() }
@@ -947,6 +958,7 @@ func file_furrow_v1_overview_api_proto_init() {
 	file_furrow_v1_cluster_api_proto_init()
 	file_furrow_v1_health_api_proto_init()
 	file_furrow_v1_per_node_api_proto_init()
+	file_furrow_v1_pipeline_proto_init()
 	file_furrow_v1_pipeline_api_proto_init()
 	file_furrow_v1_radio_api_proto_init()
 	file_furrow_v1_secret_api_proto_init()

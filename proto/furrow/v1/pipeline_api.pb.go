@@ -507,6 +507,7 @@ type PipelineStatus struct {
 	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	Revision      uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	IsPaused      bool                   `protobuf:"varint,4,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
+	Priority      Priority               `protobuf:"varint,170,opt,name=priority,proto3,enum=furrow.v1.Priority" json:"priority,omitempty"`
 	Tasks         []*TaskStatus          `protobuf:"bytes,5,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	PerNodeStages []*PerNodeStatus       `protobuf:"bytes,220,rep,name=per_node_stages,json=perNodeStages,proto3" json:"per_node_stages,omitempty"`
 	Health        *Health                `protobuf:"bytes,50,opt,name=health,proto3" json:"health,omitempty"`
@@ -570,6 +571,13 @@ func (x *PipelineStatus) GetIsPaused() bool {
 		return x.IsPaused
 	}
 	return false
+}
+
+func (x *PipelineStatus) GetPriority() Priority {
+	if x != nil {
+		return x.Priority
+	}
+	return Priority_PRIORITY_NORMAL
 }
 
 func (x *PipelineStatus) GetTasks() []*TaskStatus {
@@ -1175,12 +1183,13 @@ const file_furrow_v1_pipeline_api_proto_rawDesc = "" +
 	"\x15ListPipelinesResponse\x121\n" +
 	"\tpipelines\x18\x01 \x03(\v2\x13.furrow.v1.PipelineR\tpipelines\".\n" +
 	"\x18GetPipelineStatusRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x88\x02\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xba\x02\n" +
 	"\x0ePipelineStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x1b\n" +
-	"\tis_paused\x18\x04 \x01(\bR\bisPaused\x12+\n" +
+	"\tis_paused\x18\x04 \x01(\bR\bisPaused\x120\n" +
+	"\bpriority\x18\xaa\x01 \x01(\x0e2\x13.furrow.v1.PriorityR\bpriority\x12+\n" +
 	"\x05tasks\x18\x05 \x03(\v2\x15.furrow.v1.TaskStatusR\x05tasks\x12A\n" +
 	"\x0fper_node_stages\x18\xdc\x01 \x03(\v2\x18.furrow.v1.PerNodeStatusR\rperNodeStages\x12)\n" +
 	"\x06health\x182 \x01(\v2\x11.furrow.v1.HealthR\x06health\"\xd5\x05\n" +
@@ -1270,7 +1279,8 @@ var file_furrow_v1_pipeline_api_proto_goTypes = []any{
 	(*PipelineSpec)(nil),              // 15: furrow.v1.PipelineSpec
 	(*PipelineLayout)(nil),            // 16: furrow.v1.PipelineLayout
 	(*Health)(nil),                    // 17: furrow.v1.Health
-	(*PerNodeStatus)(nil),             // 18: furrow.v1.PerNodeStatus
+	(Priority)(0),                     // 18: furrow.v1.Priority
+	(*PerNodeStatus)(nil),             // 19: furrow.v1.PerNodeStatus
 }
 var file_furrow_v1_pipeline_api_proto_depIdxs = []int32{
 	15, // 0: furrow.v1.Pipeline.spec:type_name -> furrow.v1.PipelineSpec
@@ -1279,15 +1289,16 @@ var file_furrow_v1_pipeline_api_proto_depIdxs = []int32{
 	15, // 3: furrow.v1.SubmitPipelineRequest.spec:type_name -> furrow.v1.PipelineSpec
 	15, // 4: furrow.v1.UpdatePipelineRequest.spec:type_name -> furrow.v1.PipelineSpec
 	0,  // 5: furrow.v1.ListPipelinesResponse.pipelines:type_name -> furrow.v1.Pipeline
-	8,  // 6: furrow.v1.PipelineStatus.tasks:type_name -> furrow.v1.TaskStatus
-	18, // 7: furrow.v1.PipelineStatus.per_node_stages:type_name -> furrow.v1.PerNodeStatus
-	17, // 8: furrow.v1.PipelineStatus.health:type_name -> furrow.v1.Health
-	17, // 9: furrow.v1.TaskStatus.health:type_name -> furrow.v1.Health
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	18, // 6: furrow.v1.PipelineStatus.priority:type_name -> furrow.v1.Priority
+	8,  // 7: furrow.v1.PipelineStatus.tasks:type_name -> furrow.v1.TaskStatus
+	19, // 8: furrow.v1.PipelineStatus.per_node_stages:type_name -> furrow.v1.PerNodeStatus
+	17, // 9: furrow.v1.PipelineStatus.health:type_name -> furrow.v1.Health
+	17, // 10: furrow.v1.TaskStatus.health:type_name -> furrow.v1.Health
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_pipeline_api_proto_init() }

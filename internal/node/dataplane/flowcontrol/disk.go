@@ -1,6 +1,9 @@
 package flowcontrol
 
-import "furrow.example/furrow/internal/platform"
+import (
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/platform"
+)
 
 // MaxDiskBytes bounds the sizes in a Disk, so that arithmetic on those that peers report cannot overflow.
 const MaxDiskBytes = 1 << 55
@@ -18,7 +21,7 @@ const (
 type Purpose uint8
 
 const (
-	// PurposeOptional is a cached input, or a copy for a planned change of followers.
+	// PurposeOptional is a cached input, a copy for a planned change of followers, or the backlog of a bulk pipeline.
 	PurposeOptional Purpose = iota + 1
 	// PurposeBacklog is a step of a log that retains more than its working set.
 	PurposeBacklog
@@ -55,6 +58,7 @@ type LogSize struct {
 	WorkingSetBytes int64
 	// CheckpointBytes is the part of RetainedBytes that no trim can free.
 	CheckpointBytes int64
+	Priority        ident.Priority
 }
 
 // CountAvailableBytes returns the free space beyond the headroom of purpose. It is negative if the headroom is in use.
@@ -87,7 +91,7 @@ func (d Disk) CountUnreservedBytes() int64 {
 // purpose. A working set may take only a small part, because no later purpose admits steps.
 func (d Disk) CountQuotaBytes(log LogSize) int64 {
 	shareBytes := (d.CountAvailableBytes(PurposeWorkingSet) - shareFactor*max(0, log.RetainedBytes-log.CheckpointBytes)) / (shareFactor + 1)
-	return max(d.CountGrowthBytes(PurposeBacklog, log.RetainedBytes), min(shareBytes, log.WorkingSetBytes-log.RetainedBytes))
+	return max(d.CountGrowthBytes(log.getBacklogPurpose(), log.RetainedBytes), min(shareBytes, log.WorkingSetBytes-log.RetainedBytes))
 }
 
 // CountGrowthBytes returns how much a replica of storedBytes may grow until it has shareFactor times the space that

@@ -82,6 +82,7 @@ func (d *diskAdmission) getLogSize() flowcontrol.LogSize {
 		RetainedBytes:   d.content.local.ByteCount(),
 		WorkingSetBytes: max(d.workingSetBytes, minWorkingSetBytes),
 		CheckpointBytes: d.checkpointBytes,
+		Priority:        d.session.priority,
 	}
 }
 

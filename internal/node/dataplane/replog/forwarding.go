@@ -29,7 +29,7 @@ const maxForwarderBytes = 2 * flowcontrol.NodeWindowBytes
 func (l *Log) chooseForwarder() (forwarder, target *follower) {
 	link := l.service.measureLink()
 	minExcessBytes := flowcontrol.ScaleToLink[int64](minForwardingExcessBytes, link.MaxBytesPerSecond)
-	if l.service.uncommittedBytes < minExcessBytes || l.phase != phaseOpen {
+	if l.countCompetingBytes() < minExcessBytes || l.phase != phaseOpen {
 		return nil, nil
 	}
 	if !link.Outbound.IsFull {

@@ -96,6 +96,7 @@ func newLog(service *Service, task *controlstate.Task, epoch uint64, observer Ob
 		observer: observer,
 	}
 	l.isSalvaging = isSalvage(task)
+	l.updatePriority()
 	l.alarm = platform.NewAlarm(l.env.Clock, l.scheduleAdvance)
 	l.witnesses = newWitnessClient(&l.session, task, service.proposer)
 	l.fetcher = &fetcher{session: &l.session, content: &l.content, disk: service.disk, listSources: l.listSources, getSourceHealth: l.getSourceHealth}
@@ -120,7 +121,7 @@ func (l *Log) Append(data []byte) (index uint64) {
 	}
 	l.appendEntry(l.epoch, data)
 	l.disks.recordAppend(replica.MeasureEntry(data))
-	l.service.uncommittedBytes += int64(replica.MeasureEntry(data))
+	l.addUncommittedBytes(int64(replica.MeasureEntry(data)))
 	l.scheduleAdvance()
 	return l.lastIndex
 }
@@ -196,7 +197,7 @@ func (l *Log) Close() {
 		return
 	}
 	l.phase = phaseClosed
-	l.service.uncommittedBytes -= l.uncommittedBytes
+	l.addUncommittedBytes(-l.uncommittedBytes)
 	l.alarm.Stop()
 	l.fetcher.cancelAll()
 	l.service.repairs.remove(l)

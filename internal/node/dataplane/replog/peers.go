@@ -42,7 +42,7 @@ type peer struct {
 	uncommittedBytes int64
 	// followedBacklogWeight is the total weight of the backlogs on the node's downlink.
 	followedBacklogWeight int64
-	// saturationTime is when uncommittedBytes last filled the window of the node.
+	// saturationTime is when uncommittedBytes, without those of bulk pipelines, last filled the window of the node.
 	saturationTime time.Duration
 	// isDownlinkSaturated is the node's last report of platform.LinkLoad.IsSaturated.
 	isDownlinkSaturated bool
@@ -120,7 +120,7 @@ func (t *peerTable) observeBatch(from ident.Member, batch *replogpb.Batch, linkB
 	hasChanged = sender.member != from || computeFillLevel(sender.usage) != computeFillLevel(usage)
 	sender.member, sender.usage, sender.usageTime = from, usage, t.env.Clock.Now()
 	sender.uncommittedBytes, sender.followedBacklogWeight = max(batch.UncommittedBytes, 0), batch.FollowedBacklogWeight
-	if sender.uncommittedBytes >= flowcontrol.ScaleToLink[int64](flowcontrol.NodeWindowBytes, linkBytesPerSecond) {
+	if sender.uncommittedBytes-batch.UncommittedBulkBytes >= flowcontrol.ScaleToLink[int64](flowcontrol.NodeWindowBytes, linkBytesPerSecond) {
 		sender.saturationTime = sender.usageTime
 	}
 	sender.isDownlinkSaturated = batch.IsDownlinkSaturated

@@ -28,7 +28,7 @@ const (
 	repairTimeout = time.Second
 )
 
-// repairQueue shares a node's repair window among its logs, those with the fewest copies first.
+// repairQueue shares a node's repair window among its logs, those with the fewest copies first, and then by priority.
 type repairQueue struct {
 	repairs []queuedRepair
 	// window is that of this node's uplink. inFlightBytes is its use after the last sendRepairs.
@@ -77,7 +77,9 @@ func (q *repairQueue) sendRepairs(env platform.Env) {
 		return
 	}
 	q.hasChanged = false
-	slices.SortStableFunc(q.repairs, func(a, b queuedRepair) int { return cmp.Compare(a.copyCount, b.copyCount) })
+	slices.SortStableFunc(q.repairs, func(a, b queuedRepair) int {
+		return cmp.Or(cmp.Compare(a.copyCount, b.copyCount), cmp.Compare(a.log.priority.GetRank(), b.log.priority.GetRank()))
+	})
 	inFlightBytes := q.countInFlightBytes()
 	windowBytes := recordDelivery(env, &q.window, max(0, q.inFlightBytes-inFlightBytes))
 	q.inFlightBytes = inFlightBytes

@@ -51,7 +51,7 @@ func (l *Log) findCommittableIndex() uint64 {
 func (l *Log) commitEntries(commitIndex uint64) {
 	l.assertCommittable(commitIndex)
 	byteCount := l.markCommitted(commitIndex)
-	l.service.uncommittedBytes -= byteCount
+	l.addUncommittedBytes(-byteCount)
 	l.service.server.pacer.recordBytes(byteCount)
 	l.window.RecordCommit(byteCount, l.env.Clock.Now())
 	l.local.NoteCommit(l.epoch, commitIndex)
@@ -206,7 +206,7 @@ func (l *Log) sendWrite(f *follower, class platform.Class, write *replogpb.Write
 		if f.sentNotice.manifestCounter < current.manifestCounter {
 			write.Manifest = l.layout.Encode()
 		}
-		if f.urgentBytes = max(f.urgentBytes-byteCount-writeOverheadBytes, 0); f.urgentBytes > 0 {
+		if f.urgentBytes = max(f.urgentBytes-byteCount-writeOverheadBytes, 0); f.urgentBytes > 0 && l.priority != ident.PriorityBulk {
 			class = platform.ClassUrgent
 		}
 		f.recordNotice(current, l.committedBytes)

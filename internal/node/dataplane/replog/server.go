@@ -128,7 +128,7 @@ func (s *server) serveWrite(origin request, write *replogpb.Write) {
 	}
 	s.pacer.recordBytes(int64(byteCount))
 	message := &replogpb.Message{Body: &replogpb.Message_WriteReply{WriteReply: reply}}
-	s.replyAfterDelayedSync(origin, class, s.pacer.chooseFollowerDelay(origin.from, write), message)
+	s.replyAfterDelayedSync(origin, class, s.pacer.chooseFollowerDelay(origin.from, s.state.GetPriority(origin.task.Pipeline()), write), message)
 }
 
 // serveRead ignores the fence epoch: the request names immutable content.

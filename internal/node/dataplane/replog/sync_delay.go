@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/internal/base/decay"
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
 	"furrow.example/furrow/internal/platform"
 )
@@ -34,17 +35,17 @@ type syncPacer struct {
 
 func (p *syncPacer) recordBytes(byteCount int64) { p.recentBytes.Add(byteCount, p.env.Clock.Now()) }
 
-// chooseFollowerDelay returns the delay for a write that owner has sent. Repairs and recoveries have none.
-func (p *syncPacer) chooseFollowerDelay(owner string, write *replogpb.Write) time.Duration {
-	if platform.Class(write.Class) != platform.ClassData || write.IsPreparation || write.Manifest != nil {
+// chooseFollowerDelay returns the delay for a write that owner has sent. Repairs, recoveries and realtime logs have none.
+func (p *syncPacer) chooseFollowerDelay(owner string, priority ident.Priority, write *replogpb.Write) time.Duration {
+	if platform.Class(write.Class) != platform.ClassData || write.IsPreparation || write.Manifest != nil || priority == ident.PriorityRealtime {
 		return 0
 	}
 	return p.admitDelay(min(p.env.Network.RoundTripTime(owner)/followerDelayDivisor, maxFollowerSyncDelay))
 }
 
-// chooseSyncDelay returns the delay for the local replica. A recovery has none.
+// chooseSyncDelay returns the delay for the local replica. A recovery and a realtime log have none.
 func (l *Log) chooseSyncDelay() time.Duration {
-	if l.phase != phaseOpen {
+	if l.phase != phaseOpen || l.priority == ident.PriorityRealtime {
 		return 0
 	}
 	delay := maxOwnerSyncDelay

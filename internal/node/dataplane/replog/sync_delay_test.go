@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
 	"furrow.example/furrow/internal/platform"
 )
@@ -50,14 +51,14 @@ func TestRecoveriesAndRepairsDoNotWaitForAnFsync(t *testing.T) {
 	pacer := &c.nodes["n0"].service.server.pacer
 	pacer.recentPercent.Add(1e6, pacer.env.Clock.Now())
 	ordinary := uint32(platform.ClassData)
-	require.Positive(t, pacer.chooseFollowerDelay("n1", &replogpb.Write{Class: ordinary}))
+	require.Positive(t, pacer.chooseFollowerDelay("n1", ident.PriorityNormal, &replogpb.Write{Class: ordinary}))
 	for _, write := range []*replogpb.Write{
 		{Class: uint32(platform.ClassUrgent)},
 		{Class: uint32(platform.ClassBulk)},
 		{Class: ordinary, IsPreparation: true},
 		{Class: ordinary, Manifest: &replogpb.Manifest{}},
 	} {
-		require.Zero(t, pacer.chooseFollowerDelay("n1", write))
+		require.Zero(t, pacer.chooseFollowerDelay("n1", ident.PriorityNormal, write))
 	}
 
 	owner.log.followers[0].urgentBytes, owner.log.followers[1].urgentBytes = 0, 0

@@ -25,7 +25,7 @@ func (l *Log) measureLinkUsage() flowcontrol.LinkUsage {
 	usage := flowcontrol.LinkUsage{
 		LinkBytesPerSecond: l.service.measureLinkRate(),
 		BaselineRate:       l.getLoad(),
-		OtherLogsBytes:     l.service.uncommittedBytes - l.uncommittedBytes,
+		OtherLogsBytes:     l.countCompetingBytes() - l.uncommittedBytes,
 		BacklogWeight:      l.getBacklogWeight(),
 		TotalBacklogWeight: l.service.ownedBacklogs.GetTotalWeight(l.env.Clock.Now()),
 		IsDiskPressured:    l.IsDiskPressured(),
@@ -40,7 +40,7 @@ func (l *Log) measureLinkUsage() flowcontrol.LinkUsage {
 // getBacklogWeight counts the inputs in upstream logs or, if that is more, what the log has lost against its usual rate.
 func (l *Log) getBacklogWeight() int64 {
 	deficitBytes := int64(l.load.GetDeficit()*loadInterval.Seconds()) << 10
-	return l.window.ComputeBacklogWeight(l.getLoad(), max(l.load.inputBacklogBytes, deficitBytes), l.env.Clock.Now())
+	return flowcontrol.ScaleWeight(l.window.ComputeBacklogWeight(l.getLoad(), max(l.load.inputBacklogBytes, deficitBytes), l.env.Clock.Now()), l.priority)
 }
 
 // measureLink describes this node's link. Each step asks, so it is measured once per round trip or so.
@@ -74,8 +74,10 @@ func (s *Service) ExpectsTakeover(task ident.TaskID, health detector.Health) boo
 }
 
 // IsOverloaded reports whether the send window limits a log that this node follows, or has recently limited all logs of its owner.
+// Those do not limit a realtime log.
 func (s *Service) IsOverloaded(task ident.TaskID) bool {
 	record, found := s.control.State().Task(task)
 	now := s.env.Clock.Now()
-	return found && now-s.peers.get(record.Owner.Name).saturationTime < reviewRetryDelay || s.server.followedBacklogs.HasBacklog(task, now)
+	return found && s.control.State().GetPriority(task.Pipeline()) != ident.PriorityRealtime && now-s.peers.get(record.Owner.Name).saturationTime < reviewRetryDelay ||
+		s.server.followedBacklogs.HasBacklog(task, now)
 }

@@ -35,6 +35,7 @@ func (s *Service) describePipeline(pipeline *controlstate.Pipeline) *furrowv1.Pi
 	tasks := s.inspectTasks(pipeline)
 	detail := &furrowv1.PipelineDetail{
 		Name: pipeline.Spec.GetName(), Revision: pipeline.Revision, IsPaused: pipeline.IsPaused, Health: s.explainHealth(tasks),
+		Priority: pipeline.Spec.GetPriority(),
 	}
 	perNode := s.summarizeNodeTasks(pipeline)
 	detail.Health = AddNodeTaskHealth(detail.Health, perNode...)

@@ -19,6 +19,8 @@ export function renderPipelineList({ pipelines = [], matchingPipelineCount = 0, 
   ];
 }
 
+const PRIORITY_NOTES = { PRIORITY_REALTIME: "realtime priority", PRIORITY_BULK: "bulk priority" };
+
 function renderPipelineLink({ name, activity, health }, isSelected) {
   const href = `#${new URLSearchParams({ pipeline: name })}`;
   return createElement("a", { href, class: classifyHealth(health), title: name, "aria-current": isSelected },
@@ -40,7 +42,8 @@ export function renderPipelineDetail(detail, requestedName, pipelineCount) {
       createElement("span", { class: `badge ${classifyHealth(detail.health)}` }, detail.health.state),
       createElement("span", { class: "note" }, joinNotes(
         formatLag(detail.health), `revision ${detail.revision}`, formatQuantity(taskCount, "task"),
-        taskCount > detail.tasks.length && `${detail.tasks.length} listed`, detail.isPaused && "paused"))),
+        taskCount > detail.tasks.length && `${detail.tasks.length} listed`, detail.isPaused && "paused",
+        PRIORITY_NOTES[detail.priority]))),
     renderHealth(detail.health),
     createElement("div", { class: "graph" }, renderGraph(detail.stages)),
     renderSecrets(detail),

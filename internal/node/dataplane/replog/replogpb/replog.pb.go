@@ -33,6 +33,8 @@ type Batch struct {
 	LogCount uint32 `protobuf:"varint,10,opt,name=log_count,json=logCount,proto3" json:"log_count,omitempty"`
 	// The sum over the logs that the sender owns.
 	UncommittedBytes int64 `protobuf:"varint,4,opt,name=uncommitted_bytes,json=uncommittedBytes,proto3" json:"uncommitted_bytes,omitempty"`
+	// The part of it that belongs to bulk pipelines.
+	UncommittedBulkBytes int64 `protobuf:"varint,14,opt,name=uncommitted_bulk_bytes,json=uncommittedBulkBytes,proto3" json:"uncommitted_bulk_bytes,omitempty"`
 	// The sum of Write.backlog_weight over the logs that the sender follows.
 	FollowedBacklogWeight int64 `protobuf:"varint,5,opt,name=followed_backlog_weight,json=followedBacklogWeight,proto3" json:"followed_backlog_weight,omitempty"`
 	// By how much received messages wait longer than usual for the sender's event loop.
@@ -106,6 +108,13 @@ func (x *Batch) GetLogCount() uint32 {
 func (x *Batch) GetUncommittedBytes() int64 {
 	if x != nil {
 		return x.UncommittedBytes
+	}
+	return 0
+}
+
+func (x *Batch) GetUncommittedBulkBytes() int64 {
+	if x != nil {
+		return x.UncommittedBulkBytes
 	}
 	return 0
 }
@@ -2167,7 +2176,7 @@ var File_furrow_replog_v1_replog_proto protoreflect.FileDescriptor
 
 const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\n" +
-	"\x1dfurrow/replog/v1/replog.proto\x12\x10furrow.replog.v1\x1a\x1bfurrow/ident/v1/ident.proto\"\x8a\x03\n" +
+	"\x1dfurrow/replog/v1/replog.proto\x12\x10furrow.replog.v1\x1a\x1bfurrow/ident/v1/ident.proto\"\xc0\x03\n" +
 	"\x05Batch\x125\n" +
 	"\bmessages\x18\x01 \x03(\v2\x19.furrow.replog.v1.MessageR\bmessages\x12\x1d\n" +
 	"\n" +
@@ -2175,7 +2184,8 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\x0ecapacity_bytes\x18\x03 \x01(\x03R\rcapacityBytes\x12\x1b\n" +
 	"\tlog_count\x18\n" +
 	" \x01(\rR\blogCount\x12+\n" +
-	"\x11uncommitted_bytes\x18\x04 \x01(\x03R\x10uncommittedBytes\x126\n" +
+	"\x11uncommitted_bytes\x18\x04 \x01(\x03R\x10uncommittedBytes\x124\n" +
+	"\x16uncommitted_bulk_bytes\x18\x0e \x01(\x03R\x14uncommittedBulkBytes\x126\n" +
 	"\x17followed_backlog_weight\x18\x05 \x01(\x03R\x15followedBacklogWeight\x12)\n" +
 	"\x10lag_milliseconds\x18\v \x01(\rR\x0flagMilliseconds\x12#\n" +
 	"\rreserve_bytes\x18\x0f \x01(\x03R\freserveBytes\x122\n" +

@@ -56,6 +56,11 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
+	if m.UncommittedBulkBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncommittedBulkBytes))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.LagMilliseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagMilliseconds))
 		i--
@@ -2034,6 +2039,9 @@ func (m *Batch) SizeVT() (n int) {
 	if m.LagMilliseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LagMilliseconds))
 	}
+	if m.UncommittedBulkBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UncommittedBulkBytes))
+	}
 	if m.ReserveBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReserveBytes))
 	}
@@ -3025,6 +3033,25 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LagMilliseconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncommittedBulkBytes", wireType)
+			}
+			m.UncommittedBulkBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncommittedBulkBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
