@@ -51,7 +51,7 @@ func (p *peer) hasOnlyReplies() bool {
 
 // recordReplyAck notes whether the packet that has acknowledged reply answers it.
 func (p *peer) recordReplyAck(reply *sentSpan, hasFragments bool, now time.Time) {
-	p.flight.deferral.isAnswered = hasFragments && now.Sub(reply.sendTime) <= p.estimateRTT()+p.rttVariation+p.computeAckDelay()
+	p.flight.deferral.isAnswered = hasFragments && now.Sub(reply.sendTime) <= p.estimateRTT()+p.rttVariation+reply.ackDelay
 }
 
 // repeatDeferredSpans adds the replies that a probing peer lacks to the ack of its probe.

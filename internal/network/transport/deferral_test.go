@@ -71,8 +71,18 @@ func TestExchangesNeedNoPacketsForAcks(t *testing.T) {
 }
 
 func TestLostReplyIsRepeatedAtTheProbeOfItsRequest(t *testing.T) {
+	// A probe of b would deliver it one ack timeout of at least 65 ms later than usual.
+	require.InDelta(t, 70*time.Millisecond, measureLostReply(t, true), float64(15*time.Millisecond), "after an urgent message")
+	require.InDelta(t, 70*time.Millisecond+ackDelays[2]-ackDelays[1], measureLostReply(t, false), float64(15*time.Millisecond))
+}
+
+func measureLostReply(t *testing.T, followsUrgentMessage bool) (latency time.Duration) {
 	runInVirtualTime(t, cleanLink, func(t *testing.T, cluster *testCluster) {
 		a, b := cluster.startExchange()
+		if followsUrgentMessage {
+			a.sendMessage("b", platform.ClassUrgent, answerBytes)
+			time.Sleep(requestInterval)
+		}
 		a.sendMessage("b", platform.ClassData, requestBytes)
 		time.Sleep(27 * time.Millisecond)
 		b.radio.SetConnected(false)
@@ -81,9 +91,9 @@ func TestLostReplyIsRepeatedAtTheProbeOfItsRequest(t *testing.T) {
 		time.Sleep(time.Minute)
 		receipts := a.takeReceipts()
 		require.Len(t, receipts, 1)
-		// A probe of b would deliver it one ack timeout of at least 65 ms later than usual.
-		require.InDelta(t, 70*time.Millisecond, receipts[0].latency, float64(15*time.Millisecond))
+		latency = receipts[0].latency
 	})
+	return latency
 }
 
 func TestRepliesArriveOnceAndPromptlyUnderLoss(t *testing.T) {

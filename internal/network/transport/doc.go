@@ -12,7 +12,7 @@
 //   - One scheduler cuts the lanes of all peers into packets, as windows and measured rates allow (scheduler.go, transmit.go).
 //   - It serves them by priority, and then in turn. Each priority keeps a least share (turns.go).
 //   - The receiver reassembles the messages (receive.go, reassembly.go) and passes them to their handlers (package inbox).
-//   - It acknowledges ranges of packet numbers, in a packet that it sends anyway if there is one (ack.go).
+//   - It acknowledges ranges of packet numbers, in a packet that it sends anyway if there is one (ack.go, ack_delay.go).
 //   - A small reply gets no packet for its ack, because the probe of its request recovers it (deferral.go).
 //   - The sender repeats the fragments of lost packets, but waits for those that are only late (recovery.go, reordering.go).
 //   - It probes a silent peer. Probes and redundant copies come from one budget per node (probe.go).

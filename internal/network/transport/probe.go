@@ -37,11 +37,6 @@ func (p *peer) computeAckTimeout() time.Duration {
 	return timeout
 }
 
-// computeAckDelay returns how much longer the ack of any other packet may take.
-func (p *peer) computeAckDelay() time.Duration {
-	return p.transport.selectAckDelay().computeDuration(p.estimateRTT())
-}
-
 func (p *peer) isSilent(now time.Time) bool {
 	return p.path.IsStalled() && min(now.Sub(p.stall.firstProbeTime), now.Sub(p.lastHeardTime)) > p.computeAckTimeout()
 }
@@ -73,7 +68,7 @@ func (p *peer) endStall() {
 // computeProbeTime returns when an ack is overdue, or zero if no message depends on one.
 func (p *peer) computeProbeTime() time.Time {
 	f, roundTripTime := &p.flight, p.estimateRTT()
-	ackTimeout := p.computeAckTimeout() + p.computeAckDelay()
+	ackTimeout := p.computeAckTimeout()
 	switch {
 	case p.queuedBytes == 0 && !p.stall.hasFadeEnded || len(p.sessions) == 0:
 		return time.Time{}
@@ -83,14 +78,14 @@ func (p *peer) computeProbeTime() time.Time {
 	var deferredTime time.Time
 	for index := range f.spans {
 		if sent := &f.spans[index]; sent.isAckDeferred {
-			deferredTime = selectEarlier(deferredTime, sent.sendTime.Add(deferredAckDelay+ackTimeout))
+			deferredTime = selectEarlier(deferredTime, sent.sendTime.Add(deferredAckDelay+baseAckDelay+ackTimeout))
 		} else if sent.isOriginal() {
 			// While acks arrive, a late one means only that a queue is growing.
-			return f.progressTime.Add(ackTimeout + max(sent.sendTime.Sub(f.progressTime), -roundTripTime/2))
+			return f.progressTime.Add(ackTimeout + sent.ackDelay + max(sent.sendTime.Sub(f.progressTime), -roundTripTime/2))
 		}
 	}
 	if f.isPaused && !p.isIdle() {
-		return f.progressTime.Add(ackTimeout)
+		return f.progressTime.Add(ackTimeout + ackDelays[p.transport.selectPromptAckDelay()])
 	}
 	return deferredTime
 }

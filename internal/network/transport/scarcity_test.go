@@ -108,7 +108,7 @@ func TestOnlyDuplicatesOfWaitingMessagesAreDropped(t *testing.T) {
 
 func TestAcksWaitLongerOnALongTimeScale(t *testing.T) {
 	const messageCount = 100
-	for scale, expectedAckCount := range map[timescale.Scale]int{{}: messageCount, longFadeScale: messageCount / 3} {
+	for scale, expectedAckCount := range map[timescale.Scale]int{{}: messageCount / 2, longFadeScale: messageCount / 6} {
 		runOnStar(t, cleanLink, 1, false, func(t *testing.T, flows []flow, sleep func(time.Duration)) {
 			a, b := flows[0].from, flows[0].to
 			a.SetTimeScale(scale) // The receiver follows the sender.
