@@ -49,6 +49,7 @@ type partitionProducer struct {
 	// completedBytes is the part of enqueuedBytes that has left the Producer's window.
 	completedBytes int64
 	window         sendWindow
+	linger         linger
 	// slowUploadOffset is the highest offset that a slow batchUpload has reached.
 	slowUploadOffset int64
 
@@ -184,7 +185,7 @@ func (q *partitionProducer) runAttempt(attempt *streamAttempt) error {
 }
 
 // waitForBatch returns the pending messages that follow sentSequence, or nil when ctx ends. A batch is whatever
-// arrived while the previous one was being written, so batching adds no delay.
+// arrived while the previous one was being written, or during a linger.
 func (q *partitionProducer) waitForBatch(ctx context.Context, attempt *streamAttempt, upload *stagedUpload, sentSequence uint64) *furrowv1.PublishStreamRequest {
 	q.producer.mutex.Lock()
 	defer q.producer.mutex.Unlock()
@@ -197,7 +198,7 @@ func (q *partitionProducer) waitForBatch(ctx context.Context, attempt *streamAtt
 		}
 		unsent = allowed[min(sentSequence-q.stored.sequence, uint64(len(allowed))):]
 		return len(unsent) > 0 && !q.producer.awaitsRepetition() && q.isWithinWindow(unsent[0]) && !q.wouldLeaveGap(sentSequence) &&
-			!upload.isWaiting(unsent[0], sentSequence+1)
+			!upload.isWaiting(unsent[0], sentSequence+1) && !q.shouldLinger(unsent[0])
 	}
 	if !q.sendable.waitUntil(ctx, &q.producer.mutex, hasUnsent) {
 		return nil
@@ -219,6 +220,7 @@ func (q *partitionProducer) waitForBatch(ctx context.Context, attempt *streamAtt
 		}
 		request.Messages = append(request.Messages, message.encode(message.Payload))
 	}
+	q.linger.recordRequest(len(request.Messages))
 	return request
 }
 

@@ -226,6 +226,7 @@ func (p *Producer) Flush(ctx context.Context) error {
 	endOffsets := make([]int64, len(p.partitions))
 	for index, partition := range p.partitions {
 		endOffsets[index] = partition.enqueuedBytes
+		partition.endLinger()
 	}
 	for index, partition := range p.partitions {
 		if err := p.waitUntil(ctx, func() bool { return partition.completedBytes >= endOffsets[index] }); err != nil {
