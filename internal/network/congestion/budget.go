@@ -38,10 +38,10 @@ func (b *Budget) Charge(now time.Time, scale timescale.Scale, payloadBytes int, 
 }
 
 // ComputeProbeDelay returns the time from one probe to the next, for a peer that has been silent for silence. The interval
-// grows once the silence has outlasted every fade. While the budget is overdrawn, the silent peers take turns.
+// grows once the silence has outlasted every fade, and reaches the timeout 3.2 s later. While the budget is overdrawn, the silent peers take turns.
 func (b *Budget) ComputeProbeDelay(now time.Time, scale timescale.Scale, roundTripTime, silence time.Duration) time.Duration {
 	timeout := scale.FailureTimeout()
-	return max(scale.ComputeProbeInterval(roundTripTime, silence-timeout), b.fullTime.Sub(now)-timeout)
+	return max(scale.ComputeProbeInterval(roundTripTime, scale.ScaleInterval(silence-timeout)), b.fullTime.Sub(now)-timeout)
 }
 
 // IsCopyUseful reports whether a redundant copy on path saves enough time. It saves about a round trip, which is

@@ -54,6 +54,9 @@ func (p *peer) needsPromptAck(l *lane, now time.Time) bool {
 // limitAckDelay adapts the unfinished packet to a span of l, and returns its delay.
 func (w *trainWriter) limitAckDelay(l *lane) time.Duration {
 	p, code := w.peer, ackDelayCode(w.plaintext[0]>>ackDelayShift)
+	if w.plaintext[0]&flagAckDeferred != 0 {
+		return code.computeDeferredDuration()
+	}
 	if p.needsPromptAck(l, w.now) {
 		code = p.transport.selectPromptAckDelay()
 		w.plaintext[0] = w.plaintext[0]&(1<<ackDelayShift-1) | byte(code)<<ackDelayShift

@@ -13,9 +13,17 @@ import (
 const (
 	// maxDeferredBytes fits in a packet of the smallest MTU, together with the largest ack.
 	maxDeferredBytes = 512
-	// deferredAckDelay is how long a deferred ack waits for a packet that can carry it.
+	// deferredAckDelay is how long a deferred ack waits for a packet that can carry it, at the base time scale.
 	deferredAckDelay = time.Second
 )
+
+// computeDeferredDuration replaces computeDuration for a packet with flagAckDeferred. It is well below the queue timeout.
+func (c ackDelayCode) computeDeferredDuration() time.Duration {
+	if c == maxAckDelayCode {
+		return 3 * deferredAckDelay
+	}
+	return deferredAckDelay
+}
 
 // deferral is the sender's state of deferred acks.
 type deferral struct {
@@ -51,7 +59,8 @@ func (p *peer) hasOnlyReplies() bool {
 
 // recordReplyAck notes whether the packet that has acknowledged reply answers it.
 func (p *peer) recordReplyAck(reply *sentSpan, hasFragments bool, now time.Time) {
-	p.flight.deferral.isAnswered = hasFragments && now.Sub(reply.sendTime) <= p.estimateRTT()+p.rttVariation+reply.ackDelay
+	maxDelay := ackDelays[p.transport.selectPromptAckDelay()+1]
+	p.flight.deferral.isAnswered = hasFragments && now.Sub(reply.sendTime) <= p.estimateRTT()+p.rttVariation+maxDelay
 }
 
 // repeatDeferredSpans adds the replies that a probing peer lacks to the ack of its probe.

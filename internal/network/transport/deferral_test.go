@@ -120,3 +120,25 @@ func TestRepliesExpireWhenOnlyRequestsArrive(t *testing.T) {
 		require.NotZero(t, b.Stats().DropCount)
 	})
 }
+
+func TestDeferredAcksWaitLongerOnALongTimeScale(t *testing.T) {
+	runInVirtualTime(t, cleanLink, func(t *testing.T, cluster *testCluster) {
+		a, b := cluster.startExchange()
+		a.SetTimeScale(longFadeScale)
+		b.SetTimeScale(longFadeScale)
+		countOverhead := func() (packetCount uint64) {
+			for _, stats := range []Stats{a.Stats(), b.Stats()} {
+				packetCount += stats.Overhead[PurposeAck].Packets + stats.Overhead[PurposeProbe].Packets
+			}
+			return packetCount
+		}
+		initialCount := countOverhead()
+		for range 10 {
+			a.sendMessage("b", platform.ClassData, requestBytes)
+			time.Sleep(2 * deferredAckDelay)
+		}
+		require.Equal(t, initialCount, countOverhead())
+		time.Sleep(2 * deferredAckDelay)
+		require.Zero(t, b.Stats().QueuedBytes)
+	})
+}

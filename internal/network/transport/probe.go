@@ -78,7 +78,7 @@ func (p *peer) computeProbeTime() time.Time {
 	var deferredTime time.Time
 	for index := range f.spans {
 		if sent := &f.spans[index]; sent.isAckDeferred {
-			deferredTime = selectEarlier(deferredTime, sent.sendTime.Add(deferredAckDelay+baseAckDelay+ackTimeout))
+			deferredTime = selectEarlier(deferredTime, sent.sendTime.Add(sent.ackDelay+baseAckDelay+ackTimeout))
 		} else if sent.isOriginal() {
 			// While acks arrive, a late one means only that a queue is growing.
 			return f.progressTime.Add(ackTimeout + sent.ackDelay + max(sent.sendTime.Sub(f.progressTime), -roundTripTime/2))

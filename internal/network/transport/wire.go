@@ -24,7 +24,7 @@ const (
 	flagHeartbeat
 	// flagBulkThrottled accompanies an ack while the sender needs its downlink. It limits ClassBulk to one packet in flight.
 	flagBulkThrottled
-	// flagAckDeferred lets the ack of the packet's fragments wait for deferredAckDelay. The receiver may ignore it.
+	// flagAckDeferred lets the ack of the packet's fragments wait for a second or more. The receiver may ignore it.
 	// Without fragments, it means that the sender holds no message, so that a gap before the packet needs no ack.
 	flagAckDeferred
 	// The two highest bits are an ackDelayCode. The receiver may ignore it.
