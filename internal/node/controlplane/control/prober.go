@@ -29,7 +29,9 @@ type heldProbe struct {
 type survey struct {
 	// targets holds names or addresses, whichever send expects.
 	targets []string
-	send    func(target string, envelope *controlpb.Envelope)
+	// firstTargets, if not nil, replaces targets for the first reply timeout.
+	firstTargets []string
+	send         func(target string, envelope *controlpb.Envelope)
 	// requestID and isBootstrap are the fields of controlpb.Probe.
 	requestID     uint64
 	isBootstrap   bool
@@ -71,6 +73,9 @@ func (p *prober) start(s *survey) {
 	s.targets = slices.Compact(slices.Sorted(slices.Values(s.targets)))
 	s.id, s.replies = p.env.Random.Uint64(), map[string]surveyReply{}
 	s.interval = minProbeInterval + 2*platform.EstimateResponseTime(p.env.Network, "")
+	if s.firstTargets != nil {
+		s.interval = p.getReplyTimeout()
+	}
 	s.alarm = platform.NewAlarm(p.env.Clock, func() { p.advanceSurvey(s) })
 	s.alarm.Reset(0)
 	p.surveys[s.id] = s
@@ -84,11 +89,12 @@ func (p *prober) advanceSurvey(s *survey) {
 		return
 	}
 	for _, target := range s.targets {
-		if _, hasReplied := s.replies[target]; !hasReplied {
+		if _, hasReplied := s.replies[target]; !hasReplied && (s.firstTargets == nil || slices.Contains(s.firstTargets, target)) {
 			probe := &controlpb.Probe{Id: s.id, Target: target, RequestId: s.requestID, IsBootstrap: s.isBootstrap}
 			s.send(target, &controlpb.Envelope{Body: &controlpb.Envelope_Probe{Probe: probe}})
 		}
 	}
+	s.firstTargets = nil
 	s.alarm.Reset(min(remaining, s.interval))
 	s.interval = backoff.DoubleDelay(s.interval, 0, 2*p.getReplyTimeout())
 }

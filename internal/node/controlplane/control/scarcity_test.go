@@ -108,3 +108,44 @@ func TestNodeWithAFullLinkToleratesMoreLostPolls(t *testing.T) {
 	}
 	require.Greater(t, measureDisconnectionTime(true), 2*measureDisconnectionTime(false))
 }
+
+func TestSubmissionAsksFewVotersForCopiesUntilThoseAreSilent(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 12, 9)
+	asked, isFirstRoundLost := map[string]bool{}, false
+	c.interceptControl(func(packet sim.Packet, envelope *controlpb.Envelope) bool {
+		if envelope.GetProbe() == nil || packet.To == "n11" {
+			return true
+		}
+		asked[packet.To] = true
+		return !isFirstRoundLost || len(asked) > firstCopyVoterCount
+	})
+	c.requireSuccess(c.submit("n11", 1, newCreation(1)))
+	require.Len(t, asked, firstCopyVoterCount)
+
+	clear(asked)
+	isFirstRoundLost = true
+	c.requireSuccess(c.submit("n11", 2, newCreation(2)))
+	require.Greater(t, len(asked), firstCopyVoterCount)
+}
+
+func TestLongFadeTimeoutSpacesBroadcasts(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 12, 5)
+	c.mustPropose("n0", controlstate.SetFadeTimeout{Timeout: 2400 * time.Millisecond})
+	c.RunFor(5 * time.Second)
+	broadcastCount := 0
+	c.interceptControl(func(packet sim.Packet, envelope *controlpb.Envelope) bool {
+		if packet.To == "n11" && envelope.GetEntries() != nil {
+			broadcastCount++
+		}
+		return true
+	})
+	for id := range ident.PipelineID(20) {
+		c.services["n0"].Propose(0, []controlstate.Operation{newCreation(id + 1)}, time.Minute, func([]error, error) {})
+		c.RunFor(50 * time.Millisecond)
+	}
+	c.RunFor(time.Second)
+	require.True(t, c.hasPipeline("n11", 20))
+	require.InDelta(t, 5, broadcastCount, 1)
+}

@@ -13,6 +13,8 @@ const (
 	requiredCopyCount = 3
 	// maxCopyCandidates is how many members besides the voters are asked to.
 	maxCopyCandidates = 5
+	// firstCopyVoterCount voters are asked before all others, which leaves one to spare.
+	firstCopyVoterCount = requiredCopyCount + 1
 )
 
 // checkSubmission probes the voters before it sends c, so that it can refuse c without a quorum.
@@ -86,6 +88,10 @@ func (r *requester) countCopies(c *call) {
 		requestID:     c.ID,
 		requiredCount: requiredCopyCount,
 		deadline:      c.deadline,
+	}
+	if voters := slices.DeleteFunc(r.listOtherVoters(), r.state.IsDown); len(voters) > firstCopyVoterCount {
+		offset := rotation(c.ID)
+		started.firstTargets = append(offset.takeNext(voters, firstCopyVoterCount), r.env.Self.Name)
 	}
 	started.done = func(map[string]surveyReply) {
 		c.hasCopyCount = c.hasCopyCount || c.survey == started
