@@ -26,7 +26,7 @@ zones: 3
 nodes: [{class: mast, count: 9, disk_limit: 512MiB}]
 network: {rtt: 40ms, jitter: 10ms, loss: 0.01, node_bandwidth: 10Mbit}
 pipelines:
-  - {name: survey, count: 36, input_rate: 130, message_size: 8KiB, stages: [{name: store}]}
+  - {name: survey, count: 36, input_rate: 130, message_size: 8KiB, stages: [{name: store, state_size: 8KiB}]}
 `
 
 func describeRadio(e *experiment.Experiment) *furrowv1.RadioStatus {
