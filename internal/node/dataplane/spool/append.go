@@ -5,7 +5,6 @@ import (
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
-	"furrow.example/furrow/internal/model/producerhash"
 	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
@@ -339,19 +338,4 @@ func (s *spool) finishProducer(producer *spoolpb.Producer) {
 		}
 		s.finishedProducers = s.finishedProducers[1:]
 	}
-}
-
-// position identifies a prefix of the messages of a client in a spool, or of a spool in a task.
-type position struct{ sequence, hash uint64 }
-
-func (p position) addMessage(key string, payload []byte) position {
-	return position{p.sequence + 1, producerhash.Extend(p.hash, key, payload)}
-}
-
-func (p position) encode() *spoolpb.Position {
-	return &spoolpb.Position{Sequence: p.sequence, Hash: p.hash}
-}
-
-func decodePosition(encoded *spoolpb.Position) position {
-	return position{encoded.GetSequence(), encoded.GetHash()}
 }
