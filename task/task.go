@@ -29,6 +29,9 @@ const (
 	MaxStepEffects = 100_000
 	// MaxStepDeliveries is the largest number of outputs of one step, counting each once for every stage that receives it.
 	MaxStepDeliveries = 1_000_000
+	// MaxWindowMessages and MaxWindowBytes bound one Window. Its payloads may have MaxEntryBytes each, as may those of a join.
+	MaxWindowMessages = 1_000_000
+	MaxWindowBytes    = 128 << 20
 	// MaxSnapshotBytes is the largest snapshot of a task.
 	MaxSnapshotBytes = 1 << 30
 )
@@ -52,6 +55,17 @@ type Message struct {
 	EventTime time.Time
 	// Headers must not be modified.
 	Headers map[string]string
+	// Window is set in a stage with the key window. The message then has no payload, and the last nanosecond of the window as its EventTime.
+	Window *Window
+	// Match is, in a stage with the key join, the message of the right input that belongs to this one, or nil. It has no ID.
+	Match *Message
+}
+
+// Window holds all messages of one key whose event times are at or after Start, and before End.
+type Window struct {
+	Start, End time.Time
+	// Messages is sorted by event time, and then by arrival. It is not empty, and its elements have no ID.
+	Messages []Message
 }
 
 // Output is an emitted message.

@@ -239,6 +239,7 @@ func showPipelineStatus(ctx context.Context, in *invocation) error {
 		if priority := status.GetPriority(); priority != furrowv1.Priority_PRIORITY_NORMAL {
 			in.Printf("Priority: %s.\n", spec.FormatPriority(priority))
 		}
+		printWatermarks(in.Command, status)
 		printHealth(in.Command, status.GetName(), status.GetHealth())
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/internal/execution/executor"
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/control"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/degradation"
@@ -83,6 +84,7 @@ func New(env platform.Env, config Config) *Node {
 	n.Query = query.New(relayedEnv, n.Runner, n.Health)
 	n.Query.FindManifest, n.Query.SuspendPublishing = n.Logs.FindWitnessedManifest, n.Runner.SuspendPublishing
 	n.Query.CheckStart = n.Runner.CheckStart
+	n.Runner.ReadFleetTime = n.Query.NewFleetClock(func() []ident.Member { return n.Control.State().Voters() }).ReadTime
 	n.Spool = spool.New(env, n.Control, n.Gateway, config.SpoolLimitBytes)
 	n.NodeTasks = nodetask.New(env, nodetask.Config{
 		Control: n.Control, Node: config.Control.Node, Spools: n.Spool, Artifacts: n.Artifacts, Secrets: n.Secrets, Launcher: config.Launcher, Pages: n.Runner.GetPageCache(),

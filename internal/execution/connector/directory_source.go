@@ -16,6 +16,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
+	"furrow.example/furrow/internal/execution/executor"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 	"furrow.example/furrow/task"
 )
@@ -250,7 +251,11 @@ func (s *directorySource) takeFile(file *os.File, size int64, found foundFile, s
 	case current.isRefused:
 		step.refuseInput(found.name, size)
 	default:
-		step.emit(found.name, content)
+		output := executor.Output{Key: found.name, Payload: content}
+		if s.settings.HasModificationTime {
+			output.EventTime = time.Unix(0, found.modificationTime)
+		}
+		step.emit(output)
 		s.awaitAcknowledgement(step, current)
 	}
 	current.version, current.modificationTime = found.version, found.modificationTime

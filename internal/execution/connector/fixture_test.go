@@ -42,6 +42,8 @@ type fixture struct {
 	spoolLimitBytes int64
 	// outputs and deadLetters have the form KEY=PAYLOAD.
 	outputs, deadLetters []string
+	// metadata has the event time and the headers of each output.
+	metadata []string
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -90,6 +92,7 @@ func (f *fixture) readLog() (text string) {
 func (f *fixture) addResult(result executor.Result) {
 	for _, output := range result.Outputs {
 		f.outputs = append(f.outputs, output.Key+"="+string(output.Payload))
+		f.metadata = append(f.metadata, fmt.Sprint(formatEventTime(output.EventTime), " ", output.Headers))
 	}
 	for _, output := range result.DeadLetters {
 		f.deadLetters = append(f.deadLetters, output.Key+"="+string(output.Payload))

@@ -95,6 +95,7 @@ func (s *httpSink) sendRequest(message task.Message) (refusal, err error) {
 	request.Header = s.header.Clone()
 	request.Header.Set(spec.IDHeader, escapeText(message.ID))
 	request.Header.Set(spec.KeyHeader, escapeText(message.Key))
+	addHTTPMetadata(request.Header, message)
 	if request.Header.Get("Content-Type") == "" {
 		request.Header.Set("Content-Type", selectContentType(message.Payload))
 	}

@@ -33,7 +33,13 @@ func newMQTTQueue() *mqttQueue {
 }
 
 func measureMessage(message *paho.Publish) int {
-	return queuedMessageBytes + len(message.Topic) + len(message.Payload)
+	byteCount := queuedMessageBytes + len(message.Topic) + len(message.Payload)
+	if message.Properties != nil {
+		for _, property := range message.Properties.User {
+			byteCount += len(property.Key) + len(property.Value)
+		}
+	}
+	return byteCount
 }
 
 func (q *mqttQueue) addMessage(received paho.PublishReceived) (isHandled bool, _ error) {

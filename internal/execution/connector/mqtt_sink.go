@@ -22,7 +22,7 @@ const (
 	// idProperty is the user property that has the message's id.
 	idProperty = "furrow-id"
 	// publishOverheadBytes is the largest size of a packet without its topic, its payload and the value of idProperty.
-	publishOverheadBytes = 17 + len(idProperty)
+	publishOverheadBytes = 12
 	reasonPacketTooLarge = 0x95
 	// maxPacketBytes is the limit of the protocol.
 	maxPacketBytes = 1<<28 - 1
@@ -105,12 +105,15 @@ func (s *mqttSink) publishMessages(messages []task.Message, report reportFunc) e
 }
 
 func (s *mqttSink) sendMessage(message task.Message) (sent pendingPublish, err error) {
-	id, maxBytes := escapeText(message.ID), maxPacketBytes
+	properties, propertyBytes, refusal := encodeMQTTProperties(message)
+	maxBytes := maxPacketBytes
 	if limit := s.connection.reply.Properties.MaximumPacketSize; limit != nil {
 		maxBytes = int(min(*limit, maxPacketBytes))
 	}
 	sent.topic = strings.ReplaceAll(s.replaceNode(s.settings.Topic), spec.KeyPlaceholder, message.Key)
-	switch size := publishOverheadBytes + len(sent.topic) + len(id) + len(message.Payload); {
+	switch size := publishOverheadBytes + len(sent.topic) + propertyBytes + len(message.Payload); {
+	case refusal != nil:
+		sent.refusal = refusal
 	case strings.HasPrefix(sent.topic, "$") && !strings.HasPrefix(s.settings.Topic, "$"):
 		sent.refusal = fmt.Errorf("topic %.80q starts with $, which is reserved for the broker", sent.topic)
 	case size > maxBytes:
@@ -123,7 +126,7 @@ func (s *mqttSink) sendMessage(message task.Message) (sent pendingPublish, err e
 	}
 	packet := &packets.Publish{
 		Topic: sent.topic, QoS: 1, Retain: s.settings.Retain, Payload: message.Payload,
-		Properties: &packets.Properties{User: []packets.User{{Key: idProperty, Value: id}}},
+		Properties: &packets.Properties{User: properties},
 	}
 	// Client.Publish either waits for the reply, or discards it.
 	if sent.reply, err = s.connection.session.AddToSession(s.ctx, packet); err == nil {

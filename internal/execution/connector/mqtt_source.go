@@ -123,7 +123,7 @@ func (s *mqttSource) takeMessages(step *sourceStep) (hasPackets bool) {
 				break
 			}
 		}
-		if step.emit(message.Topic, message.Payload); message.QoS > 0 {
+		if step.emit(decodeMQTTMessage(s.settings, message)); message.QoS > 0 {
 			s.history.addMessage(message)
 			s.acknowledger.addPackets(message.PacketID)
 			hasPackets = true

@@ -2,12 +2,14 @@ package connector
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -75,13 +77,13 @@ func (s *postgresSink) readTable() (*postgresTable, error) {
 		table.columnIndexes[string(row[1])] = index
 		table.columns = append(table.columns, postgresColumn{
 			quotedName: string(row[2]), typeName: string(row[3]), hasDefault: string(row[4]) == "t", canHoldIDs: string(row[5]) == "t",
-			isBinary: string(row[6]) == "t", isJSONText: string(row[7]) == "t" && slices.Contains([]string{settings.KeyColumn, settings.PayloadColumn}, string(row[1])),
+			isBinary: string(row[6]) == "t", isJSONText: string(row[7]) == "t" && slices.Contains([]string{settings.KeyColumn, settings.PayloadColumn, settings.HeadersColumn}, string(row[1])),
 		})
 	}
 	if index, found := table.columnIndexes[settings.IdColumn]; !found || !table.columns[index].canHoldIDs {
 		return nil, fmt.Errorf("table %s needs a unique text column %q, which prevents duplicates; add it with ALTER TABLE %[1]s ADD %[2]q text UNIQUE", table.name, settings.IdColumn)
 	}
-	for _, column := range []string{settings.KeyColumn, settings.PayloadColumn} {
+	for _, column := range []string{settings.KeyColumn, settings.PayloadColumn, settings.EventTimeColumn, settings.HeadersColumn} {
 		if _, found := table.columnIndexes[column]; column != "" && !found {
 			return nil, fmt.Errorf("table %s has no column %q", table.name, column)
 		}
@@ -94,6 +96,13 @@ func (t *postgresTable) encodeRow(message task.Message) postgresRow {
 	row.refusal = t.addValue(&row, t.settings.IdColumn, []byte(escapeText(message.ID)))
 	if t.settings.KeyColumn != "" {
 		row.refusal = t.addValue(&row, t.settings.KeyColumn, []byte(message.Key))
+	}
+	if t.settings.EventTimeColumn != "" && !message.EventTime.IsZero() { // The server would round the last nanosecond of a window into the next.
+		row.refusal = cmp.Or(row.refusal, t.addValue(&row, t.settings.EventTimeColumn, []byte(formatEventTime(message.EventTime.Truncate(time.Microsecond)))))
+	}
+	if t.settings.HeadersColumn != "" && len(message.Headers) > 0 {
+		encoded, _ := json.Marshal(message.Headers) // Every map of strings has an encoding.
+		row.refusal = cmp.Or(row.refusal, t.addValue(&row, t.settings.HeadersColumn, encoded))
 	}
 	switch {
 	case row.refusal != nil:
@@ -147,7 +156,7 @@ func (t *postgresTable) addFields(row *postgresRow, payload []byte) error {
 		case !found:
 			return fmt.Errorf("table %s has no column for the field %.80q", t.name, name)
 		case row.isSet[index]:
-			return fmt.Errorf("the field %q is the sink's id_column or key_column", name)
+			return fmt.Errorf("the field %q is the sink's id_column or key_column, or another column that it fills", name)
 		default:
 			row.isSet[index] = true
 		}

@@ -29,7 +29,7 @@ func TestPostgresSink(t *testing.T) {
 		"fields become columns": testColumns, "refusals": testRefusals, "concurrent owners": testConcurrentOwners, "names stay data": testOddNames,
 		"whole payloads": testPayloadColumn, "unsuitable table": testUnsuitableTable, "stop": testStopAtRefusal, "tls": testPostgresTLS,
 		"domains": testPayloadDomains, "syntax of a value": testSyntaxErrorInValue, "exhausted sequence": testExhaustedSequence,
-		"large payloads": testLargePayloads,
+		"large payloads": testLargePayloads, "metadata": testMetadataColumns,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, server) })
 	}

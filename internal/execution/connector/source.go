@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"furrow.example/furrow/internal/execution/executor"
+	"furrow.example/furrow/internal/model/metadata"
 	"furrow.example/furrow/task"
 )
 
@@ -53,17 +55,23 @@ func (s *sourceStep) isEmpty() bool {
 	return len(s.result.Outputs)+len(s.result.DeadLetters)+len(s.writes)+len(s.callbacks) == 0
 }
 
-func (s *sourceStep) emit(key string, payload []byte) {
-	if len(key) > task.MaxKeyBytes || int64(len(payload)) > s.maxInputBytes {
-		s.refuseInput(key, int64(len(payload)))
+// emit drops an event time that no message can have.
+func (s *sourceStep) emit(output executor.Output) {
+	if len(output.Key) > task.MaxKeyBytes || int64(len(output.Payload)) > s.maxInputBytes || metadata.Validate(time.Time{}, output.Headers) != nil {
+		s.refuseInput(output.Key, int64(len(output.Payload)))
 		return
 	}
-	s.result.Outputs, s.byteCount = append(s.result.Outputs, executor.Output{Key: key, Payload: payload}), s.byteCount+len(key)+len(payload)
+	if metadata.Validate(output.EventTime, nil) != nil {
+		output.EventTime = time.Time{}
+	}
+	s.result.Outputs = append(s.result.Outputs, output)
+	s.byteCount += len(output.Key) + len(output.Payload) + metadata.MeasureHeaders(output.Headers)
 }
 
 // refuseInput reports an input of size bytes that no message can hold.
 func (s *sourceStep) refuseInput(key string, size int64) {
-	s.logger.Printf("input %.200q was refused: it has %d bytes and a key of %d, and the limits are %d and %d", key, size, len(key), s.maxInputBytes, task.MaxKeyBytes)
+	s.logger.Printf("input %.200q was refused: it has %d bytes and a key of %d, and the limits are %d and %d, and %d for headers",
+		key, size, len(key), s.maxInputBytes, task.MaxKeyBytes, task.MaxHeaderBytes)
 	s.result.DeadLetters = append(s.result.DeadLetters,
 		executor.Output{Key: key[:min(len(key), task.MaxKeyBytes)], Payload: fmt.Append(nil, tooLargePrefix, size)})
 }

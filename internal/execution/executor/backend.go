@@ -55,6 +55,19 @@ func NewTaskConfig(id ident.TaskID, pipeline *furrowv1.PipelineSpec) task.Config
 	}
 }
 
+// AdaptTraits returns the traits of a task of stage whose code has started with traits and startError. The runtime keeps the
+// messages of a window or a join as keyed state, so their code must have no state of its own.
+func AdaptTraits(stage *furrowv1.StageSpec, traits Traits, startError error) (Traits, error) {
+	if startError != nil || stage.GetEventTime() == nil {
+		return traits, startError
+	}
+	if !traits.IsStateless || traits.IsKeyed || traits.Batch.MaxSize > 0 {
+		return traits, fmt.Errorf("the handler of a %s must be stateless, and have no batch function; keep other state in a later stage", spec.DescribeOperator(stage))
+	}
+	traits.IsKeyed = true
+	return traits, nil
+}
+
 // protocol3StepBytes replaces task.MaxStepBytes for a step with HasProtocol3Limits.
 const protocol3StepBytes = 128 << 20
 

@@ -93,6 +93,10 @@ func (b *backend) requestStart() (executor.Traits, error) {
 		return executor.Traits{}, fmt.Errorf("the program uses subprocess protocol version %d, and new code needs at least %d; "+
 			"build it with the current SDK", b.version, minVersion)
 	}
+	if b.stage.GetEventTime() != nil && b.version < limitVersion {
+		return executor.Traits{}, fmt.Errorf("the program uses subprocess protocol version %d, and a %s needs %d; build it with the current SDK",
+			b.version, spec.DescribeOperator(b.stage), limitVersion)
+	}
 	b.traits, err = decodeTraits(d, b.version)
 	return b.traits, err
 }

@@ -18,8 +18,11 @@ import (
 // headerOverheadBytes is what a header counts for beyond its name and value.
 const headerOverheadBytes = 8
 
-// originTag starts the field Metadata.origin_ms.
-const originTag = 1<<3 | byte(protowire.VarintType)
+// These start the first two fields of metadatapb.Metadata.
+const (
+	originTag    = 1<<3 | byte(protowire.VarintType)
+	eventTimeTag = 2<<3 | byte(protowire.Fixed64Type)
+)
 
 // The bounds of an event time leave room for the arithmetic of windows in nanoseconds.
 var (
@@ -99,6 +102,16 @@ func Decode(encoded []byte) (eventTime time.Time, headers map[string]string) {
 		headers[header.Name] = header.Value
 	}
 	return DecodeTime(content.EventTimeUnixNs), headers
+}
+
+// ReadEventTime is a fast way to the event time that Decode returns.
+func ReadEventTime(encoded []byte) (unixNanoseconds int64, found bool) {
+	content, _, _ := CutOrigin(encoded)
+	if len(content) == 0 || content[0] != eventTimeTag {
+		return 0, false
+	}
+	value, size := protowire.ConsumeFixed64(content[1:])
+	return int64(value), size > 0
 }
 
 // AddOrigin returns content, which has no origin, with the time at which its message had the age 0. It rounds that up.

@@ -24,8 +24,10 @@ const (
 
 // The headers in which an HTTP sink sends the id and the key of a message.
 const (
-	IDHeader  = "Idempotency-Key"
-	KeyHeader = "Furrow-Key"
+	IDHeader        = "Idempotency-Key"
+	KeyHeader       = "Furrow-Key"
+	EventTimeHeader = "Furrow-Event-Time"
+	HeadersHeader   = "Furrow-Headers"
 )
 
 // Placeholders in the settings of a connector.
@@ -44,7 +46,9 @@ const (
 )
 
 // reservedHeaders are set by the sink or by its HTTP library.
-var reservedHeaders = []string{IDHeader, KeyHeader, "Host", "Content-Length", "Transfer-Encoding", "Connection", "Upgrade", "Trailer", "TE"}
+var reservedHeaders = []string{
+	IDHeader, KeyHeader, EventTimeHeader, HeadersHeader, "Host", "Content-Length", "Transfer-Encoding", "Connection", "Upgrade", "Trailer", "TE",
+}
 
 // IsConnector reports whether stage is a source or a sink.
 func IsConnector(stage *furrowv1.StageSpec) bool {
@@ -176,7 +180,8 @@ func normalizePostgresSink(stage *furrowv1.StageSpec, sink *furrowv1.PostgresSin
 		return newConnectorViolation("table", "table is %.80q; expected NAME or SCHEMA.NAME, each of up to %d bytes", sink.Table, maxIdentifierBytes)
 	}
 	sink.IdColumn = cmp.Or(sink.IdColumn, "message_id")
-	keys, columns := []string{"id_column", "key_column", "payload_column"}, []string{sink.IdColumn, sink.KeyColumn, sink.PayloadColumn}
+	keys := []string{"id_column", "key_column", "payload_column", "event_time_column", "headers_column"}
+	columns := []string{sink.IdColumn, sink.KeyColumn, sink.PayloadColumn, sink.EventTimeColumn, sink.HeadersColumn}
 	for index, column := range columns {
 		if first := slices.Index(columns, column); column != "" && first < index {
 			return newConnectorViolation(keys[index], "%s and %s are both %.80q", keys[first], keys[index], column)

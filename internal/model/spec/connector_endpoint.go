@@ -93,7 +93,7 @@ func ParseMQTTURL(text string) (Endpoint, error) {
 	case err != nil:
 	case strings.Trim(parsed.Path, "/") != "" || parsed.RawQuery != "":
 		err = errors.New("url may have no path and no parameters; topics have keys of their own")
-	case !isMQTTString(endpoint.User):
+	case !IsMQTTString(endpoint.User):
 		err = errors.New("the user in url is too long, or has a control character")
 	case parsed.Scheme == "mqtts":
 		endpoint.TLSMode = TLSVerify

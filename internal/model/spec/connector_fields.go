@@ -55,35 +55,38 @@ func (f fields) getUserText(key string) string {
 }
 
 func readMQTTSource(stage, source fields) *furrowv1.MqttSource {
-	f, found := readConnector(stage, source, "mqtt", "url", "topics", "client_id", "session_expiry", "tls")
+	f, found := readConnector(stage, source, "mqtt", "url", "topics", "client_id", "session_expiry", "tls", "event_time", "event_time_field")
 	if !found {
 		return nil
 	}
 	return &furrowv1.MqttSource{
 		Url: f.getText("url"), Tls: readTLS(f), ClientId: f.getUserText("client_id"), Topics: f.getTextList("topics"),
 		SessionExpiryMs: parseField(f, "session_expiry", "a duration, such as 48h", parseMilliseconds),
+		EventTimeField:  f.getUserText("event_time_field"), HasArrivalTime: parseChoice(f, "event_time", "none", "arrival"),
 	}
 }
 
 func readDirectorySource(stage, source fields) *furrowv1.DirectorySource {
-	f, found := readConnector(stage, source, "directory", "path", "pattern", "settle_time", "delete")
+	f, found := readConnector(stage, source, "directory", "path", "pattern", "settle_time", "delete", "event_time")
 	if !found {
 		return nil
 	}
 	return &furrowv1.DirectorySource{
 		Path: f.getText("path"), Pattern: f.getUserText("pattern"), Delete: parseField(f, "delete", "true or false", parseBoolean),
-		SettleTimeMs: parseField(f, "settle_time", "a duration of at least 1ms, such as 5s", parseMilliseconds),
+		SettleTimeMs:        parseField(f, "settle_time", "a duration of at least 1ms, such as 5s", parseMilliseconds),
+		HasModificationTime: parseChoice(f, "event_time", "none", "modification"),
 	}
 }
 
 func readPostgresSink(stage, sink fields) *furrowv1.PostgresSink {
-	f, found := readConnector(stage, sink, "postgres", "url", "table", "id_column", "key_column", "payload_column", "tls")
+	f, found := readConnector(stage, sink, "postgres", "url", "table", "id_column", "key_column", "payload_column", "event_time_column", "headers_column", "tls")
 	if !found {
 		return nil
 	}
 	return &furrowv1.PostgresSink{
 		Url: f.getText("url"), Tls: readTLS(f), Table: f.getUserText("table"),
 		IdColumn: f.getUserText("id_column"), KeyColumn: f.getUserText("key_column"), PayloadColumn: f.getUserText("payload_column"),
+		EventTimeColumn: f.getUserText("event_time_column"), HeadersColumn: f.getUserText("headers_column"),
 	}
 }
 

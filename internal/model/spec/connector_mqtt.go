@@ -22,15 +22,15 @@ const (
 	maxMQTTStringBytes = 16 << 10
 )
 
-// isMQTTString reports whether no broker may disconnect a client for sending text.
-func isMQTTString(text string) bool {
+// IsMQTTString reports whether no broker may disconnect a client for sending text.
+func IsMQTTString(text string) bool {
 	return len(text) <= maxMQTTStringBytes && utf8.ValidString(text) && !strings.ContainsFunc(text, func(character rune) bool {
 		return unicode.IsControl(character) || character&0xFFFE == 0xFFFE || character >= 0xFDD0 && character <= 0xFDEF
 	})
 }
 
 func checkTopicText(topic string) error {
-	if topic == "" || !isMQTTString(topic) || strings.Count(topic, "/") >= maxTopicLevels {
+	if topic == "" || !IsMQTTString(topic) || strings.Count(topic, "/") >= maxTopicLevels {
 		return fmt.Errorf("topic %.80q is empty, has a control character or invalid UTF-8, or exceeds %d bytes or %d levels", topic, maxMQTTStringBytes, maxTopicLevels)
 	}
 	return nil
@@ -85,7 +85,7 @@ func checkBroker(stage *furrowv1.StageSpec, url, clientID string, settings *furr
 	switch found := checkEndpoint(stage, settings, endpoint, err); {
 	case found != nil:
 		return found
-	case !isMQTTString(clientID):
+	case !IsMQTTString(clientID):
 		return newConnectorViolation("client_id", "client_id %.80q is too long, or has a control character", clientID)
 	case !IsPerNode(stage) && strings.Contains(strings.Join(topics, "/"), NodePlaceholder):
 		return newConnectorViolation(topicKey, "%s in a topic needs placement: per_node", NodePlaceholder)

@@ -72,7 +72,7 @@ func Parse(source []byte) (*File, error) {
 var stageKeys = []string{
 	"name", "inputs", "handler", "command", "artifact", "artifacts", "parallelism", "constraints", "resources", "standby", "config",
 	"checkpoint", "max_attempts", "retry_delay", "on_failure", "timeout", "replays_revision", "placement", "secrets", "source", "sink",
-	"ttl",
+	"ttl", "window", "join",
 }
 
 func (f *File) addStage(stage fields) {
@@ -99,6 +99,7 @@ func (f *File) addStage(stage fields) {
 	addPlacement(stage, parsed)
 	f.addArtifacts(stage, parsed)
 	f.addSecrets(stage, parsed)
+	addEventTime(stage, parsed)
 	addConnector(stage, parsed)
 }
 

@@ -15,6 +15,8 @@ func FindProtocol4Key(stage *furrowv1.StageSpec) string {
 		return "sink"
 	case stage.GetTtlMs() != 0:
 		return "ttl"
+	case stage.GetEventTime() != nil:
+		return getOperatorKey(stage)
 	case IsPerNode(stage):
 		return "placement"
 	case len(stage.GetConstraintLists()) > 0:

@@ -1,9 +1,12 @@
 package spec
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"furrow.example/furrow/errcode"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -66,7 +69,7 @@ func CheckRewiring(current, updated *furrowv1.PipelineSpec) error {
 			return errcode.New(errcode.InvalidSpec, "stage %q: the kind of its source changes, but the record of what it has read cannot; "+
 				"add a stage with another name instead", before.Name)
 		}
-		if err := checkUploadingInputs(current, before, updated, after); err != nil {
+		if err := cmp.Or(checkOperatorUpdate(before, after), checkUploadingInputs(current, before, updated, after)); err != nil {
 			return err
 		}
 		// Each sender switches at its own time, so two senders would not agree on the first message for the stage.
@@ -108,7 +111,8 @@ func HasSameGraph(first, second *furrowv1.PipelineSpec) bool {
 // HasSameCode reports whether two specs of a stage compute the same state from the same steps.
 func HasSameCode(first, second *furrowv1.StageSpec) bool {
 	return first.GetHandler() == second.GetHandler() && slices.Equal(first.GetCommand(), second.GetCommand()) &&
-		hasSameArtifacts(first, second) && maps.Equal(first.GetConfig(), second.GetConfig()) && hasSameConnector(first, second)
+		hasSameArtifacts(first, second) && maps.Equal(first.GetConfig(), second.GetConfig()) && hasSameConnector(first, second) &&
+		proto.Equal(first.GetEventTime(), second.GetEventTime())
 }
 
 // CheckReplayedRevisions returns INVALID_SPEC if a stage would replay the steps of code that has yet to run.

@@ -77,7 +77,7 @@ func normalizePipeline(pipeline *furrowv1.PipelineSpec) *violation {
 	for index, stage := range pipeline.Stages {
 		found := checkName(stage.GetName())
 		if found == nil {
-			found = cmp.Or(checkEdges(pipeline, index), checkCode(stage), checkQuantities(stage), checkTTL(stage), checkPlacement(stage), checkSecrets(stage), checkEncoding(stage))
+			found = cmp.Or(checkEdges(pipeline, index), checkCode(stage), checkQuantities(stage), checkTTL(stage), normalizeEventTime(stage), checkPlacement(stage), checkSecrets(stage), checkEncoding(stage))
 		}
 		if found != nil {
 			return found.attachStage(index, stage)

@@ -124,7 +124,7 @@ func selectLocalOutput(definition *furrowv1.PipelineSpec, stageName string, dead
 	for index, stage := range definition.GetStages() {
 		readers := spec.ListReaders(definition, index)
 		isUploaded := len(readers) == 0 || slices.ContainsFunc(readers, func(reader int) bool { return !spec.IsPerNode(definition.GetStages()[reader]) })
-		if spec.IsPerNode(stage) && (deadLetters && stage.GetDeadLetter() || !deadLetters && isUploaded) {
+		if spec.IsPerNode(stage) && (deadLetters && spec.HasDeadLetters(stage) || !deadLetters && isUploaded) {
 			names = append(names, stage.GetName())
 		}
 	}

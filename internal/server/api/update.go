@@ -179,7 +179,7 @@ func listMovedOutputs(current, definition *furrowv1.PipelineSpec) (names []strin
 		if isNewFinal {
 			names = append(names, replacedFinals...)
 		}
-		if before != nil && before.GetParallelism() != stage.GetParallelism() && (isFinal && !isNewFinal || stage.GetDeadLetter()) {
+		if before != nil && before.GetParallelism() != stage.GetParallelism() && (isFinal && !isNewFinal || spec.HasDeadLetters(stage)) {
 			names = append(names, stage.GetName())
 		}
 	}

@@ -186,3 +186,16 @@ func TestSeedReproducesTheRun(t *testing.T) {
 	require.Equal(t, simulator.RunPerNodeTrial(1), simulator.RunPerNodeTrial(1))
 	require.NotEqual(t, simulator.RunTrial(0).Digest, simulator.RunTrial(1).Digest)
 }
+
+func TestWindowsAndJoinsUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	const seedCount = 30
+	if totals, count := runTrialsWithDefault(t, seedCount, simulator.RunEventTimeTrial); count >= seedCount {
+		for _, name := range []string{
+			"window: {size", "window: {size: 9s, slide", "window: {gap", "join: {left: left, right: relay, tolerance", "second window", "origin: producer", "origin: spool",
+			"origin: per-node task", "absence beyond the idle timeout", "results before the faults", "moved state received", "fault: power loss", "fault: clock skew",
+		} {
+			require.Positive(t, totals[name], name)
+		}
+	}
+}

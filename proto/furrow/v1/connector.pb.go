@@ -200,8 +200,12 @@ type MqttSource struct {
 	Topics []string `protobuf:"bytes,4,rep,name=topics,proto3" json:"topics,omitempty"`
 	// How long the broker keeps messages while the source is disconnected; 0 means 30 days.
 	SessionExpiryMs uint64 `protobuf:"varint,5,opt,name=session_expiry_ms,json=sessionExpiryMs,proto3" json:"session_expiry_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If set, the field of a JSON payload that has the event time. Otherwise the user property furrow-event-time has it.
+	EventTimeField string `protobuf:"bytes,6,opt,name=event_time_field,json=eventTimeField,proto3" json:"event_time_field,omitempty"`
+	// A message without either gets the time of its arrival.
+	HasArrivalTime bool `protobuf:"varint,7,opt,name=has_arrival_time,json=hasArrivalTime,proto3" json:"has_arrival_time,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MqttSource) Reset() {
@@ -269,6 +273,20 @@ func (x *MqttSource) GetSessionExpiryMs() uint64 {
 	return 0
 }
 
+func (x *MqttSource) GetEventTimeField() string {
+	if x != nil {
+		return x.EventTimeField
+	}
+	return ""
+}
+
+func (x *MqttSource) GetHasArrivalTime() bool {
+	if x != nil {
+		return x.HasArrivalTime
+	}
+	return false
+}
+
 // DirectorySource emits the finished files of a directory on each node, with their names as keys.
 type DirectorySource struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -278,9 +296,11 @@ type DirectorySource struct {
 	// How long a file must be unchanged; 0 means 1 s.
 	SettleTimeMs uint64 `protobuf:"varint,3,opt,name=settle_time_ms,json=settleTimeMs,proto3" json:"settle_time_ms,omitempty"`
 	// Delete a file once all outputs that derive from it are on three nodes.
-	Delete        bool `protobuf:"varint,4,opt,name=delete,proto3" json:"delete,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Delete bool `protobuf:"varint,4,opt,name=delete,proto3" json:"delete,omitempty"`
+	// The time of a file's last modification is its event time.
+	HasModificationTime bool `protobuf:"varint,5,opt,name=has_modification_time,json=hasModificationTime,proto3" json:"has_modification_time,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *DirectorySource) Reset() {
@@ -341,6 +361,13 @@ func (x *DirectorySource) GetDelete() bool {
 	return false
 }
 
+func (x *DirectorySource) GetHasModificationTime() bool {
+	if x != nil {
+		return x.HasModificationTime
+	}
+	return false
+}
+
 // PostgresSink inserts one row for each message.
 type PostgresSink struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -353,8 +380,11 @@ type PostgresSink struct {
 	KeyColumn string `protobuf:"bytes,5,opt,name=key_column,json=keyColumn,proto3" json:"key_column,omitempty"`
 	// If set, the column for the whole payload. Otherwise the payload is a JSON object whose fields are columns.
 	PayloadColumn string `protobuf:"bytes,6,opt,name=payload_column,json=payloadColumn,proto3" json:"payload_column,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If set, the columns for the message's event time, and for its headers as a JSON object.
+	EventTimeColumn string `protobuf:"bytes,7,opt,name=event_time_column,json=eventTimeColumn,proto3" json:"event_time_column,omitempty"`
+	HeadersColumn   string `protobuf:"bytes,8,opt,name=headers_column,json=headersColumn,proto3" json:"headers_column,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PostgresSink) Reset() {
@@ -425,6 +455,20 @@ func (x *PostgresSink) GetKeyColumn() string {
 func (x *PostgresSink) GetPayloadColumn() string {
 	if x != nil {
 		return x.PayloadColumn
+	}
+	return ""
+}
+
+func (x *PostgresSink) GetEventTimeColumn() string {
+	if x != nil {
+		return x.EventTimeColumn
+	}
+	return ""
+}
+
+func (x *PostgresSink) GetHeadersColumn() string {
+	if x != nil {
+		return x.HeadersColumn
 	}
 	return ""
 }
@@ -592,19 +636,22 @@ const file_furrow_v1_connector_proto_rawDesc = "" +
 	"\x04mqtt\x18\x03 \x01(\v2\x13.furrow.v1.MqttSinkR\x04mqtt\";\n" +
 	"\aTlsSpec\x12\x0e\n" +
 	"\x02ca\x18\x01 \x01(\tR\x02ca\x12 \n" +
-	"\vcertificate\x18\x02 \x01(\tR\vcertificate\"\xa5\x01\n" +
+	"\vcertificate\x18\x02 \x01(\tR\vcertificate\"\xf9\x01\n" +
 	"\n" +
 	"MqttSource\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12$\n" +
 	"\x03tls\x18\x02 \x01(\v2\x12.furrow.v1.TlsSpecR\x03tls\x12\x1b\n" +
 	"\tclient_id\x18\x03 \x01(\tR\bclientId\x12\x16\n" +
 	"\x06topics\x18\x04 \x03(\tR\x06topics\x12*\n" +
-	"\x11session_expiry_ms\x18\x05 \x01(\x04R\x0fsessionExpiryMs\"}\n" +
+	"\x11session_expiry_ms\x18\x05 \x01(\x04R\x0fsessionExpiryMs\x12(\n" +
+	"\x10event_time_field\x18\x06 \x01(\tR\x0eeventTimeField\x12(\n" +
+	"\x10has_arrival_time\x18\a \x01(\bR\x0ehasArrivalTime\"\xb1\x01\n" +
 	"\x0fDirectorySource\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\apattern\x18\x02 \x01(\tR\apattern\x12$\n" +
 	"\x0esettle_time_ms\x18\x03 \x01(\x04R\fsettleTimeMs\x12\x16\n" +
-	"\x06delete\x18\x04 \x01(\bR\x06delete\"\xbf\x01\n" +
+	"\x06delete\x18\x04 \x01(\bR\x06delete\x122\n" +
+	"\x15has_modification_time\x18\x05 \x01(\bR\x13hasModificationTime\"\x92\x02\n" +
 	"\fPostgresSink\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12$\n" +
 	"\x03tls\x18\x02 \x01(\v2\x12.furrow.v1.TlsSpecR\x03tls\x12\x14\n" +
@@ -612,7 +659,9 @@ const file_furrow_v1_connector_proto_rawDesc = "" +
 	"\tid_column\x18\x04 \x01(\tR\bidColumn\x12\x1d\n" +
 	"\n" +
 	"key_column\x18\x05 \x01(\tR\tkeyColumn\x12%\n" +
-	"\x0epayload_column\x18\x06 \x01(\tR\rpayloadColumn\"\xd2\x01\n" +
+	"\x0epayload_column\x18\x06 \x01(\tR\rpayloadColumn\x12*\n" +
+	"\x11event_time_column\x18\a \x01(\tR\x0feventTimeColumn\x12%\n" +
+	"\x0eheaders_column\x18\b \x01(\tR\rheadersColumn\"\xd2\x01\n" +
 	"\bHttpSink\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12$\n" +
 	"\x03tls\x18\x02 \x01(\v2\x12.furrow.v1.TlsSpecR\x03tls\x12\x16\n" +

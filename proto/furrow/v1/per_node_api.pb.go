@@ -159,7 +159,8 @@ type NodeTaskStatus struct {
 	HasHeldOutputs bool    `protobuf:"varint,13,opt,name=has_held_outputs,json=hasHeldOutputs,proto3" json:"has_held_outputs,omitempty"`
 	Health         *Health `protobuf:"bytes,14,opt,name=health,proto3" json:"health,omitempty"`
 	// The inputs that were skipped because of the stage's ttl. input_count includes them.
-	ExpiredCount  uint64 `protobuf:"varint,250,opt,name=expired_count,json=expiredCount,proto3" json:"expired_count,omitempty"`
+	ExpiredCount  uint64           `protobuf:"varint,250,opt,name=expired_count,json=expiredCount,proto3" json:"expired_count,omitempty"`
+	Watermark     *WatermarkStatus `protobuf:"bytes,251,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -297,6 +298,13 @@ func (x *NodeTaskStatus) GetExpiredCount() uint64 {
 		return x.ExpiredCount
 	}
 	return 0
+}
+
+func (x *NodeTaskStatus) GetWatermark() *WatermarkStatus {
+	if x != nil {
+		return x.Watermark
+	}
+	return nil
 }
 
 // LocalConsumer names a reader of the outputs of a per-node stage on the node that receives the request.
@@ -806,7 +814,7 @@ var File_furrow_v1_per_node_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_per_node_api_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfurrow/v1/per_node_api.proto\x12\tfurrow.v1\x1a\x1afurrow/v1/health_api.proto\"\xc8\x03\n" +
+	"\x1cfurrow/v1/per_node_api.proto\x12\tfurrow.v1\x1a\x1afurrow/v1/event_time.proto\x1a\x1afurrow/v1/health_api.proto\"\xc8\x03\n" +
 	"\rPerNodeStatus\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12I\n" +
 	"\vtask_counts\x18\x02 \x03(\v2(.furrow.v1.PerNodeStatus.TaskCountsEntryR\n" +
@@ -821,7 +829,7 @@ const file_furrow_v1_per_node_api_proto_rawDesc = "" +
 	"\rexpired_count\x18\xfa\x01 \x01(\x04R\fexpiredCount\x1a=\n" +
 	"\x0fTaskCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xf0\x03\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xab\x04\n" +
 	"\x0eNodeTaskStatus\x12\x1f\n" +
 	"\vpipeline_id\x18\x01 \x01(\x04R\n" +
 	"pipelineId\x12\x14\n" +
@@ -841,7 +849,8 @@ const file_furrow_v1_per_node_api_proto_rawDesc = "" +
 	"timerCount\x12(\n" +
 	"\x10has_held_outputs\x18\r \x01(\bR\x0ehasHeldOutputs\x12)\n" +
 	"\x06health\x18\x0e \x01(\v2\x11.furrow.v1.HealthR\x06health\x12$\n" +
-	"\rexpired_count\x18\xfa\x01 \x01(\x04R\fexpiredCount\"\x99\x01\n" +
+	"\rexpired_count\x18\xfa\x01 \x01(\x04R\fexpiredCount\x129\n" +
+	"\twatermark\x18\xfb\x01 \x01(\v2\x1a.furrow.v1.WatermarkStatusR\twatermark\"\x99\x01\n" +
 	"\rLocalConsumer\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x1f\n" +
 	"\vpipeline_id\x18\x02 \x01(\x04R\n" +
@@ -910,21 +919,23 @@ var file_furrow_v1_per_node_api_proto_goTypes = []any{
 	nil,                                 // 10: furrow.v1.PerNodeStatus.TaskCountsEntry
 	nil,                                 // 11: furrow.v1.LocalResult.HeadersEntry
 	(*Health)(nil),                      // 12: furrow.v1.Health
+	(*WatermarkStatus)(nil),             // 13: furrow.v1.WatermarkStatus
 }
 var file_furrow_v1_per_node_api_proto_depIdxs = []int32{
 	10, // 0: furrow.v1.PerNodeStatus.task_counts:type_name -> furrow.v1.PerNodeStatus.TaskCountsEntry
 	1,  // 1: furrow.v1.PerNodeStatus.tasks:type_name -> furrow.v1.NodeTaskStatus
 	12, // 2: furrow.v1.NodeTaskStatus.health:type_name -> furrow.v1.Health
-	2,  // 3: furrow.v1.FetchLocalRequest.consumer:type_name -> furrow.v1.LocalConsumer
-	5,  // 4: furrow.v1.FetchLocalResponse.results:type_name -> furrow.v1.LocalResult
-	11, // 5: furrow.v1.LocalResult.headers:type_name -> furrow.v1.LocalResult.HeadersEntry
-	2,  // 6: furrow.v1.AcknowledgeLocalRequest.consumer:type_name -> furrow.v1.LocalConsumer
-	2,  // 7: furrow.v1.DeleteLocalConsumerRequest.consumer:type_name -> furrow.v1.LocalConsumer
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	13, // 3: furrow.v1.NodeTaskStatus.watermark:type_name -> furrow.v1.WatermarkStatus
+	2,  // 4: furrow.v1.FetchLocalRequest.consumer:type_name -> furrow.v1.LocalConsumer
+	5,  // 5: furrow.v1.FetchLocalResponse.results:type_name -> furrow.v1.LocalResult
+	11, // 6: furrow.v1.LocalResult.headers:type_name -> furrow.v1.LocalResult.HeadersEntry
+	2,  // 7: furrow.v1.AcknowledgeLocalRequest.consumer:type_name -> furrow.v1.LocalConsumer
+	2,  // 8: furrow.v1.DeleteLocalConsumerRequest.consumer:type_name -> furrow.v1.LocalConsumer
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_per_node_api_proto_init() }
@@ -932,6 +943,7 @@ func file_furrow_v1_per_node_api_proto_init() {
 	if File_furrow_v1_per_node_api_proto != nil {
 		return
 	}
+	file_furrow_v1_event_time_proto_init()
 	file_furrow_v1_health_api_proto_init()
 	file_furrow_v1_per_node_api_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}

@@ -379,7 +379,9 @@ type StageSpec struct {
 	// version of the subprocess protocol.
 	MinSubprocessVersion uint32 `protobuf:"varint,180,opt,name=min_subprocess_version,json=minSubprocessVersion,proto3" json:"min_subprocess_version,omitempty"`
 	// If not 0, a message that is older is skipped and counted. It requires protocol version 4.
-	TtlMs         uint64 `protobuf:"varint,250,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	TtlMs uint64 `protobuf:"varint,250,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	// A window or a join. It requires protocol version 4, and a stateless handler.
+	EventTime     *EventTimeSpec `protobuf:"bytes,251,opt,name=event_time,json=eventTime,proto3" json:"event_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -596,6 +598,13 @@ func (x *StageSpec) GetTtlMs() uint64 {
 	return 0
 }
 
+func (x *StageSpec) GetEventTime() *EventTimeSpec {
+	if x != nil {
+		return x.EventTime
+	}
+	return nil
+}
+
 // LabelValues lists the accepted values of one label.
 type LabelValues struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -718,7 +727,7 @@ var File_furrow_v1_pipeline_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_pipeline_proto_rawDesc = "" +
 	"\n" +
-	"\x18furrow/v1/pipeline.proto\x12\tfurrow.v1\x1a\x19furrow/v1/connector.proto\"\x81\x01\n" +
+	"\x18furrow/v1/pipeline.proto\x12\tfurrow.v1\x1a\x19furrow/v1/connector.proto\x1a\x1afurrow/v1/event_time.proto\"\x81\x01\n" +
 	"\fPipelineSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\x06stages\x18\x02 \x03(\v2\x14.furrow.v1.StageSpecR\x06stages\x12/\n" +
@@ -734,7 +743,7 @@ const file_furrow_v1_pipeline_proto_rawDesc = "" +
 	"hasResults\x12(\n" +
 	"\x10has_dead_letters\x18\x05 \x01(\bR\x0ehasDeadLetters\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x06 \x01(\bR\tisDeleted\"\xb6\n" +
+	"is_deleted\x18\x06 \x01(\bR\tisDeleted\"\xf0\n" +
 	"\n" +
 	"\tStageSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -765,7 +774,9 @@ const file_furrow_v1_pipeline_proto_rawDesc = "" +
 	"timeout_ms\x18\x0f \x01(\x04R\ttimeoutMs\x12)\n" +
 	"\x10replays_revision\x18\x14 \x01(\x04R\x0freplaysRevision\x125\n" +
 	"\x16min_subprocess_version\x18\xb4\x01 \x01(\rR\x14minSubprocessVersion\x12\x16\n" +
-	"\x06ttl_ms\x18\xfa\x01 \x01(\x04R\x05ttlMs\x1a>\n" +
+	"\x06ttl_ms\x18\xfa\x01 \x01(\x04R\x05ttlMs\x128\n" +
+	"\n" +
+	"event_time\x18\xfb\x01 \x01(\v2\x18.furrow.v1.EventTimeSpecR\teventTime\x1a>\n" +
 	"\x10ConstraintsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aZ\n" +
@@ -823,6 +834,7 @@ var file_furrow_v1_pipeline_proto_goTypes = []any{
 	nil,                    // 11: furrow.v1.StageSpec.SecretsEntry
 	(*SourceSpec)(nil),     // 12: furrow.v1.SourceSpec
 	(*SinkSpec)(nil),       // 13: furrow.v1.SinkSpec
+	(*EventTimeSpec)(nil),  // 14: furrow.v1.EventTimeSpec
 }
 var file_furrow_v1_pipeline_proto_depIdxs = []int32{
 	5,  // 0: furrow.v1.PipelineSpec.stages:type_name -> furrow.v1.StageSpec
@@ -836,12 +848,13 @@ var file_furrow_v1_pipeline_proto_depIdxs = []int32{
 	1,  // 8: furrow.v1.StageSpec.placement:type_name -> furrow.v1.Placement
 	10, // 9: furrow.v1.StageSpec.config:type_name -> furrow.v1.StageSpec.ConfigEntry
 	11, // 10: furrow.v1.StageSpec.secrets:type_name -> furrow.v1.StageSpec.SecretsEntry
-	6,  // 11: furrow.v1.StageSpec.ConstraintListsEntry.value:type_name -> furrow.v1.LabelValues
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	14, // 11: furrow.v1.StageSpec.event_time:type_name -> furrow.v1.EventTimeSpec
+	6,  // 12: furrow.v1.StageSpec.ConstraintListsEntry.value:type_name -> furrow.v1.LabelValues
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_pipeline_proto_init() }
@@ -850,6 +863,7 @@ func file_furrow_v1_pipeline_proto_init() {
 		return
 	}
 	file_furrow_v1_connector_proto_init()
+	file_furrow_v1_event_time_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -634,7 +634,9 @@ type TaskStatus struct {
 	Kind   string  `protobuf:"bytes,160,opt,name=kind,proto3" json:"kind,omitempty"`
 	Health *Health `protobuf:"bytes,50,opt,name=health,proto3" json:"health,omitempty"`
 	// The inputs that were skipped because of the stage's ttl. input_count includes them.
-	ExpiredCount  uint64 `protobuf:"varint,250,opt,name=expired_count,json=expiredCount,proto3" json:"expired_count,omitempty"`
+	ExpiredCount uint64 `protobuf:"varint,250,opt,name=expired_count,json=expiredCount,proto3" json:"expired_count,omitempty"`
+	// Only for a window or a join.
+	Watermark     *WatermarkStatus `protobuf:"bytes,251,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -807,6 +809,13 @@ func (x *TaskStatus) GetExpiredCount() uint64 {
 		return x.ExpiredCount
 	}
 	return 0
+}
+
+func (x *TaskStatus) GetWatermark() *WatermarkStatus {
+	if x != nil {
+		return x.Watermark
+	}
+	return nil
 }
 
 type SetPipelinePausedRequest struct {
@@ -1147,7 +1156,7 @@ var File_furrow_v1_pipeline_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_pipeline_api_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfurrow/v1/pipeline_api.proto\x12\tfurrow.v1\x1a\x1afurrow/v1/health_api.proto\x1a\x1cfurrow/v1/per_node_api.proto\x1a\x18furrow/v1/pipeline.proto\"\x99\x02\n" +
+	"\x1cfurrow/v1/pipeline_api.proto\x12\tfurrow.v1\x1a\x1afurrow/v1/event_time.proto\x1a\x1afurrow/v1/health_api.proto\x1a\x1cfurrow/v1/per_node_api.proto\x1a\x18furrow/v1/pipeline.proto\"\x99\x02\n" +
 	"\bPipeline\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1a\n" +
@@ -1192,7 +1201,7 @@ const file_furrow_v1_pipeline_api_proto_rawDesc = "" +
 	"\bpriority\x18\xaa\x01 \x01(\x0e2\x13.furrow.v1.PriorityR\bpriority\x12+\n" +
 	"\x05tasks\x18\x05 \x03(\v2\x15.furrow.v1.TaskStatusR\x05tasks\x12A\n" +
 	"\x0fper_node_stages\x18\xdc\x01 \x03(\v2\x18.furrow.v1.PerNodeStatusR\rperNodeStages\x12)\n" +
-	"\x06health\x182 \x01(\v2\x11.furrow.v1.HealthR\x06health\"\xd5\x05\n" +
+	"\x06health\x182 \x01(\v2\x11.furrow.v1.HealthR\x06health\"\x90\x06\n" +
 	"\n" +
 	"TaskStatus\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x14\n" +
@@ -1217,7 +1226,8 @@ const file_furrow_v1_pipeline_api_proto_rawDesc = "" +
 	"\x02id\x18\x0f \x01(\tR\x02id\x12\x13\n" +
 	"\x04kind\x18\xa0\x01 \x01(\tR\x04kind\x12)\n" +
 	"\x06health\x182 \x01(\v2\x11.furrow.v1.HealthR\x06health\x12$\n" +
-	"\rexpired_count\x18\xfa\x01 \x01(\x04R\fexpiredCountB\x0e\n" +
+	"\rexpired_count\x18\xfa\x01 \x01(\x04R\fexpiredCount\x129\n" +
+	"\twatermark\x18\xfb\x01 \x01(\v2\x1a.furrow.v1.WatermarkStatusR\twatermarkB\x0e\n" +
 	"\f_input_countB\x0f\n" +
 	"\r_output_countB\x10\n" +
 	"\x0e_backlog_countB\x0e\n" +
@@ -1281,6 +1291,7 @@ var file_furrow_v1_pipeline_api_proto_goTypes = []any{
 	(*Health)(nil),                    // 17: furrow.v1.Health
 	(Priority)(0),                     // 18: furrow.v1.Priority
 	(*PerNodeStatus)(nil),             // 19: furrow.v1.PerNodeStatus
+	(*WatermarkStatus)(nil),           // 20: furrow.v1.WatermarkStatus
 }
 var file_furrow_v1_pipeline_api_proto_depIdxs = []int32{
 	15, // 0: furrow.v1.Pipeline.spec:type_name -> furrow.v1.PipelineSpec
@@ -1294,11 +1305,12 @@ var file_furrow_v1_pipeline_api_proto_depIdxs = []int32{
 	19, // 8: furrow.v1.PipelineStatus.per_node_stages:type_name -> furrow.v1.PerNodeStatus
 	17, // 9: furrow.v1.PipelineStatus.health:type_name -> furrow.v1.Health
 	17, // 10: furrow.v1.TaskStatus.health:type_name -> furrow.v1.Health
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	20, // 11: furrow.v1.TaskStatus.watermark:type_name -> furrow.v1.WatermarkStatus
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_pipeline_api_proto_init() }
@@ -1306,6 +1318,7 @@ func file_furrow_v1_pipeline_api_proto_init() {
 	if File_furrow_v1_pipeline_api_proto != nil {
 		return
 	}
+	file_furrow_v1_event_time_proto_init()
 	file_furrow_v1_health_api_proto_init()
 	file_furrow_v1_per_node_api_proto_init()
 	file_furrow_v1_pipeline_proto_init()

@@ -1,6 +1,6 @@
 """Write Furrow tasks in Python. See furrow.testing for unit tests, and furrow.client to publish and consume."""
 
-from furrow._context import Config, Context, Message, Output, RecordError, Retry
+from furrow._context import Config, Context, Message, Output, RecordError, Retry, Window
 from furrow._keyed import KeyedState
 from furrow._task import Task, keyed, stateful, stateless
 
@@ -13,6 +13,7 @@ __all__ = [
     "RecordError",
     "Retry",
     "Task",
+    "Window",
     "keyed",
     "stateful",
     "stateless",

@@ -5,7 +5,7 @@ import struct
 from collections.abc import Mapping
 from datetime import datetime
 
-from furrow._context import Config, Effects, Message, Output, Record, Step
+from furrow._context import Config, Effects, Message, Output, Record, Step, Window
 from furrow._metadata import NO_HEADERS, decode_time, encode_time
 
 _START_VERSION = 1
@@ -19,6 +19,9 @@ _ZERO = UINT32.pack(0)
 _METADATA = struct.Struct("<?q?I")
 _IS_REPLAY_FLAG = 1
 _HAS_METADATA_FLAG = 2
+_HAS_WINDOW_FLAG = 4
+_HAS_MATCH_FLAG = 8
+_WINDOW = struct.Struct("<qqI")
 
 
 class Decoder:
@@ -79,9 +82,21 @@ class Decoder:
         time_ns, seed, epoch, flags, record_count = _DETERMINANTS.unpack_from(body, offset)
         self._offset = offset + _DETERMINANTS.size
         records = [Record(self.read_bytes(), self.read_string()) for _ in range(record_count)] if record_count else ()
-        if flags & _HAS_METADATA_FLAG:
-            message = Message(*message[:5], *self.read_metadata())
+        if flags & _HAS_METADATA_FLAG:  # A window and a match come with an event time.
+            metadata = self.read_metadata()
+            window = self._read_window(message.key) if flags & _HAS_WINDOW_FLAG else None
+            match = self._read_member(message.key) if flags & _HAS_MATCH_FLAG else None
+            message = Message(*message[:5], *metadata, window, match)
         return Step(message, time_ns, seed, epoch, flags & _IS_REPLAY_FLAG != 0, records)
+
+    def _read_window(self, key: str) -> Window:
+        start_ns, end_ns, count = _WINDOW.unpack_from(self._body, self._offset)
+        self._offset += _WINDOW.size
+        return Window(decode_time(start_ns), decode_time(end_ns), [self._read_member(key) for _ in range(count)])
+
+    def _read_member(self, key: str) -> Message:
+        stage = self.read_string()
+        return Message("", key, self.read_bytes(), stage, "", *self.read_metadata())
 
     def read_metadata(self) -> tuple[datetime | None, Mapping[str, str]]:
         has_event_time, time_ns, _, header_count = _METADATA.unpack_from(self._body, self._offset)

@@ -40,6 +40,9 @@ class Message(NamedTuple):
 
     id is the same in every retry and replay. stage is empty for published messages. timer is empty unless the message
     is the expiry of the timer of that name. event_time is in UTC.
+
+    In a stage with the key window, the message has no payload, and window has the content. In one with the key join,
+    match is the message of the right input that belongs to this one, if any.
     """
 
     id: str = ""
@@ -49,6 +52,16 @@ class Message(NamedTuple):
     timer: str = ""
     event_time: datetime | None = None
     headers: Mapping[str, str] = NO_HEADERS
+    window: "Window | None" = None
+    match: "Message | None" = None
+
+
+class Window(NamedTuple):
+    """All messages of one key with start <= event_time < end, by event time and then by arrival. They have no id."""
+
+    start: datetime
+    end: datetime
+    messages: list[Message]
 
 
 class Output(NamedTuple):

@@ -59,7 +59,11 @@ class Driver:
         Otherwise the callbacks of Context.on_commit run at once.
         """
         metadata = convert_event_time(event_time), copy_headers(headers) or NO_HEADERS
-        return self.advance_time(0) + self._run_step(Message("", key, encode_payload(payload), stage, "", *metadata))
+        return self.process_message(Message("", key, encode_payload(payload), stage, "", *metadata))
+
+    def process_message(self, message: Message) -> list[Output]:
+        """Like process, for a message with further fields, such as a window or a match."""
+        return self.advance_time(0) + self._run_step(message)
 
     def advance_time(self, seconds: float) -> list[Output]:
         """Run the timers that expire within seconds."""

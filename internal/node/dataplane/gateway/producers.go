@@ -21,3 +21,9 @@ func (g *Gateway) DeleteProducers(id ident.TaskID, names []string, maxStartIndex
 func (g *Gateway) requestProducers(id ident.TaskID, content *proxypb.Request, done func([]*steplogpb.Producer, error)) (cancel func()) {
 	return g.sendRequest(id, content, func(reply *proxypb.Reply, err error) { done(reply.GetProducers(), err) })
 }
+
+// ReportEmptySpool sends a proxypb.EmptySpool. done receives the task's time of the fleet, or 0 after an error.
+func (g *Gateway) ReportEmptySpool(id ident.TaskID, producer string, since int64, done func(fleetTime int64)) (cancel func()) {
+	content := &proxypb.Request{Operation: &proxypb.Request_EmptySpool{EmptySpool: &proxypb.EmptySpool{Producer: producer, SinceUnixNanoseconds: since}}}
+	return g.sendRequest(id, content, func(reply *proxypb.Reply, _ error) { done(reply.GetFleetUnixNanoseconds()) })
+}

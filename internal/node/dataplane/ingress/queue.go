@@ -54,6 +54,9 @@ func (p *ProducerTable) TakeMessage() *steplogpb.Published {
 	return p.messages[p.takenCount-1].published
 }
 
+// HasPendingMessage reports whether a message of producer is queued.
+func (p *ProducerTable) HasPendingMessage(producer string) bool { return p.newest[producer] != nil }
+
 // HasSpooledMessage reports whether a spool waits for the queued messages.
 func (p *ProducerTable) HasSpooledMessage() bool {
 	for producer := range p.newest {

@@ -60,9 +60,6 @@ func (d *Directory) CountStoredBytes() int64 {
 // CountMaxRecordBytes bounds the size of the live writes of one record, which compaction can only copy together.
 func (d *Directory) CountMaxRecordBytes() int64 { return min(d.liveBytes, d.maxEntryBytes+RecordBytes) }
 
-// ListNames returns the sorted names of the entries under key.
-func (d *Directory) ListNames(key string) []string { return d.index.listSuffixes(encodeID(key, "")) }
-
 // ApplyRecord must receive, in log order, every record that has writes or a step.
 func (d *Directory) ApplyRecord(record steplog.Record) {
 	if record.Epoch != d.stagedEpoch { // A failover has separated the staged writes from their step.

@@ -2,7 +2,6 @@ package keyedstate
 
 import (
 	"bytes"
-	"maps"
 	"slices"
 	"sort"
 
@@ -68,31 +67,6 @@ func (x *index) swapLocation(id []byte, value location) (previous location) {
 		}
 	}
 	return previous
-}
-
-// listSuffixes returns the remainders of the ids that start with prefix, in order.
-func (x *index) listSuffixes(prefix []byte) []string {
-	exists := map[string]bool{}
-	// addRows reports whether later pages may have further rows with prefix.
-	addRows := func(page []byte) bool {
-		for offset, _, _ := findInPage(page, prefix); offset < len(page); {
-			id, value, rowBytes := decodeRow(page[offset:])
-			suffix, hasPrefix := bytes.CutPrefix(id, prefix)
-			if !hasPrefix {
-				return false
-			}
-			exists[string(suffix)], offset = value.byteCount > 0, offset+rowBytes
-		}
-		return true
-	}
-	for position := x.findPage(prefix); position < len(x.stored) && addRows(x.readPage(position).rows); {
-		position++
-	}
-	for position := x.recent.findPage(prefix); position < len(x.recent.pages) && addRows(x.recent.pages[position]); {
-		position++
-	}
-	maps.DeleteFunc(exists, func(_ string, isLive bool) bool { return !isLive })
-	return slices.Sorted(maps.Keys(exists))
 }
 
 func (x *index) findPage(id []byte) (position int) {

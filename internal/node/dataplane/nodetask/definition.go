@@ -17,7 +17,7 @@ import (
 func extractSpec(pipeline *controlstate.Pipeline, stageIndex int, node string) *furrowv1.PipelineSpec {
 	extracted := &furrowv1.PipelineSpec{Name: pipeline.Spec.Name}
 	for _, stage := range pipeline.Spec.Stages {
-		extracted.Stages = append(extracted.Stages, &furrowv1.StageSpec{Name: stage.Name, Inputs: stage.Inputs, Placement: stage.Placement, Parallelism: 1, TtlMs: stage.TtlMs})
+		extracted.Stages = append(extracted.Stages, &furrowv1.StageSpec{Name: stage.Name, Inputs: stage.Inputs, Placement: stage.Placement, Parallelism: 1, TtlMs: stage.TtlMs, EventTime: stage.EventTime})
 	}
 	extracted.Stages[stageIndex] = proto.CloneOf(pipeline.Spec.Stages[stageIndex])
 	extracted.Stages[stageIndex].Node = node

@@ -33,6 +33,7 @@ type run struct {
 	cancelLoad func()
 	// routedRevision is the revision whose readers the router has.
 	routedRevision uint64
+	startTime      time.Duration
 }
 
 // parts is what needs the log's history. None of it is nil.
@@ -58,7 +59,7 @@ func computeNextEpoch(lastEpoch uint64) uint64 {
 
 func startRun(owner *task, pipeline *controlstate.Pipeline) *run {
 	node := owner.node
-	r := &run{task: owner, directory: node.Pages.NewDirectory()}
+	r := &run{task: owner, directory: node.Pages.NewDirectory(), startTime: node.env.Clock.Now()}
 	r.log = locallog.Open(node.env, owner.getStorage().nameStream(entryStream), computeNextEpoch, r.handleCommit)
 	record := &controlstate.Task{ID: owner.id, Epoch: r.log.Epoch(), HasClaims: true}
 	r.Env = taskenv.New(node.env, emptyControl{controlstate.NewState()}, record, pipeline, r.advance)

@@ -3,6 +3,7 @@ package nodetask
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/taskstatus"
@@ -31,7 +32,7 @@ func (t *task) getStatus() *furrowv1.NodeTaskStatus {
 	}
 	state := t.run.appender.State()
 	status.InputCount, status.OutputCount, status.TimerCount = state.InputCount(), state.OutputCount(), uint64(state.CountTimers())
-	status.ExpiredCount = state.ExpiredCount()
+	status.ExpiredCount, status.Watermark = state.ExpiredCount(), t.run.code.Stepper.Watermarks.Describe()
 	var code taskstatus.Status
 	t.run.code.AddStatus(&code)
 	status.Kind = code.FindKind(t.definition.Revision)
@@ -55,6 +56,20 @@ func (t *task) describeCondition() taskstatus.Condition {
 
 func (t *task) explainAdoptionDelay() string {
 	return cmp.Or(t.node.Artifacts.DescribeDownloads(t.findStage()), t.node.Secrets.ExplainMissingValue(t.findStage()), "this node lacks its artifacts")
+}
+
+// mayHoldMessages reports whether the task can still emit anything for past events, apart from the input in its spools.
+func (t *task) mayHoldMessages() bool {
+	r := t.run
+	if r == nil {
+		return false
+	} else if t.describeCondition().State != taskstatus.Running {
+		return true
+	}
+	if directory := r.GetStage().GetSource().GetDirectory(); directory != nil && r.Clock.Now() < r.startTime+2*time.Duration(directory.SettleTimeMs)*time.Millisecond {
+		return true // Its first files have yet to settle.
+	}
+	return r.code.IsWithinBatch() || r.log.CommitIndex() < r.log.LastIndex() || r.code.Stepper.Watermarks.HasWaitingMessages()
 }
 
 // explainStall returns why the task takes no input, or "". The API redacts that.

@@ -137,13 +137,30 @@ func (r *Router) newMarker(receiverIndex int, version uint64) *steplogpb.Output 
 	control := &steplogpb.Control{Kind: &steplogpb.Control_EndVersion{EndVersion: version}}
 	if r.Env.IsForwarding() && layout.GetRevision(version) == layout.GetRevision(r.Env.GetStageLayout().HandoverVersion) &&
 		spec.GetDefinedName(r.Env.Pipeline.Spec.Stages[receiverIndex]) == spec.GetDefinedName(r.Env.GetStage()) {
-		control.CodeKind = r.Appender.State().GetCodeKind()
+		control.CodeKind, control.ClosedTimes = r.Appender.State().GetCodeKind(), r.Appender.State().GetWatermarks().GetClosedTimes()
 	}
-	marker := newControlOutput(control)
-	for _, receiver := range r.Env.Graph.ListTasks(receiverIndex) {
-		marker.Routes = append(marker.Routes, &steplogpb.Route{Edge: uint32(steplog.EdgeTo(receiver))})
+	return r.newBroadcast(control, receiverIndex)
+}
+
+// NewWatermarkOutput returns an output for all tasks of those stages at stageIndexes to which the task sends, or nil if there is none.
+func (r *Router) NewWatermarkOutput(watermark *steplogpb.Watermark, stageIndexes []int) *steplogpb.Output {
+	stageIndexes = slices.DeleteFunc(slices.Clone(stageIndexes), func(index int) bool {
+		return !slices.ContainsFunc(r.readers, func(reader readingStage) bool { return reader.index == index })
+	})
+	if len(stageIndexes) == 0 {
+		return nil
 	}
-	return marker
+	return r.newBroadcast(&steplogpb.Control{Kind: &steplogpb.Control_Watermark{Watermark: watermark}}, stageIndexes...)
+}
+
+func (r *Router) newBroadcast(control *steplogpb.Control, stageIndexes ...int) *steplogpb.Output {
+	output := newControlOutput(control)
+	for _, index := range stageIndexes {
+		for _, receiver := range r.Env.Graph.ListTasks(index) {
+			output.Routes = append(output.Routes, &steplogpb.Route{Edge: uint32(steplog.EdgeTo(receiver))})
+		}
+	}
+	return output
 }
 
 func newControlOutput(control *steplogpb.Control) *steplogpb.Output {

@@ -69,6 +69,7 @@ func newRunningTask(owned *ownedTask, history *steplog.History) *runningTask {
 	t.steps = stepper.New(stepper.Config{
 		Env: env, Appender: t.appender, Log: t.log, Inbox: t.inbox, Publishes: t.producers, Keyed: t.keyed,
 		Router: t.router, Retention: t.retention, Throttle: t.throttle, OnDeadLetter: func() { t.cursors.ReleaseEdge(steplog.DeadLetterEdge) },
+		ReadFleetTime: t.node.ReadFleetTime,
 	})
 	t.code = supervisor.NewRunning(t.supervisor, supervisor.RunningConfig{
 		Appender: t.appender, Log: t.log, Router: t.router, Stepper: t.steps, ReleaseCode: t.releaseCode,
@@ -180,7 +181,7 @@ func (t *runningTask) executeCall(c *request.Call) {
 			return
 		}
 	}
-	if !t.producers.Execute(c) && !t.cursors.Execute(c) && !t.transfers.Execute(c) {
+	if !t.producers.Execute(c) && !t.cursors.Execute(c) && !t.transfers.Execute(c) && !t.code.Stepper.Watermarks.Execute(c) {
 		c.Fail(errcode.New(errcode.InvalidArgument, "task %s has no handler for the operation %T", t.ID, c.Request.Operation))
 	}
 }

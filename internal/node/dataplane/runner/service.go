@@ -48,6 +48,8 @@ type dependencies struct {
 
 	onLaunchFailure func(ident.TaskID, *furrowv1.StageSpec)
 	explainUnplaced func(ident.TaskID) string
+	// ReadFleetTime is that of stepper.Config.
+	ReadFleetTime func() (time.Time, bool)
 	// suspensions holds the pipeline of each recent call of SuspendPublishing, or 0 if it was released.
 	suspensions map[uint64]ident.PipelineID
 }

@@ -42,7 +42,8 @@ func (s *Service) CheckStart(checkID uint64, pipeline *furrowv1.PipelineSpec) (i
 		})
 		launchCode := func(launcher executor.Launcher) {
 			check.instance = launcher.Launch(ident.NewTaskID(ident.NewPipelineID(checkID), 0, 0), pipeline, func(traits executor.Traits, err error) {
-				check.isFinished, check.traits, check.err = true, traits, err
+				check.isFinished = true
+				check.traits, check.err = executor.AdaptTraits(pipeline.Stages[0], traits, err)
 				check.instance.Close()
 			})
 		}

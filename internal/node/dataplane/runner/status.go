@@ -107,6 +107,7 @@ func (t *runningTask) addStatus(status *taskstatus.Status) {
 	status.HasCounts, status.InputCount, status.OutputCount = true, state.InputCount(), state.OutputCount()
 	status.DeadLetterCount, status.Consumers = state.Output(steplog.DeadLetterEdge).Sequence, t.cursors.ListConsumers()
 	status.RecoveryTime, status.TimerCount, status.ExpiredCount = t.recoveryTime, uint64(state.CountTimers()), state.ExpiredCount()
+	status.Watermark = t.code.Stepper.Watermarks.Describe()
 	status.BacklogCount += t.inbox.CountTakenAfter(state.CopyInputs()) + uint64(t.producers.CountQueued())
 	if t.code.AddStatus(status); t.router.HasEnded() { // A takeover leaves the inbox at the last checkpoint, because an ended task replays no step.
 		status.BacklogCount = 0

@@ -161,6 +161,7 @@ func (s *Service) ensureOpenSpool(request Request) *spool {
 		})
 		open.writeState()
 		s.markAlarm.FireWithin(spoolMarkInterval)
+		s.reportAlarm.FireWithin(0)
 		s.updateOutputHolds()
 	}
 	return open

@@ -38,6 +38,8 @@ type Feed struct {
 	Refusal error
 	// ExplainStall returns why the task takes no input, or "".
 	ExplainStall func() string
+	// MayHoldMessages reports whether the task can emit anything for past events although its input is empty.
+	MayHoldMessages func() bool
 	// OnUncertainRelease runs when an operator releases outputs of the task's pipeline that had IsUncertain.
 	OnUncertainRelease func()
 
@@ -67,6 +69,7 @@ func (s *Service) OpenFeed(pipelineID ident.PipelineID, pipeline, stage string, 
 	f := &Feed{service: s, target: &spoolpb.Target{PipelineId: uint64(pipelineID), Pipeline: pipeline, Stage: stage}, OnChange: onChange}
 	f.barrierAlarm = platform.NewAlarm(s.env.Clock, f.startBarrier)
 	s.feeds = append(s.feeds, f)
+	s.reportAlarm.FireWithin(0)
 	f.scheduleBarrier() // An earlier run may have processed messages.
 	return f
 }
@@ -226,6 +229,13 @@ func (f *Feed) readNextBatch(input *spool) bool {
 		f.queue = append(f.queue, &published[index])
 	}
 	return true
+}
+
+// HasPendingMessage reports whether any per-node stage of the pipeline has a backlog on this node.
+func (f *Feed) HasPendingMessage(string) bool {
+	return slices.ContainsFunc(f.service.feeds, func(other *Feed) bool {
+		return other.target.PipelineId == f.target.PipelineId && other.CountBacklog() > 0
+	})
 }
 
 // Rewind returns the messages that a failed instance had taken.

@@ -52,7 +52,10 @@ type Service struct {
 	hasJoined bool
 	markAlarm *platform.Alarm
 	runs      runTable
-	ageClock  ageClock
+	// reportAlarm runs while a watermark may wait for this node. reports is indexed by the receiving task.
+	reportAlarm *platform.Alarm
+	reports     map[ident.TaskID]*emptyReport
+	ageClock    ageClock
 	// initialSources holds the first task of each used source stage when this run joined. Any other is newer than this run.
 	initialSources []ident.TaskID
 	// usedTargets holds the names of the stages for which a producer has called this node, by their index in usedTargetStream.
@@ -84,6 +87,7 @@ func New(env platform.Env, control Control, gateway *gateway.Gateway, limitBytes
 	s.usedTargets = map[uint64]*spoolpb.Target{}
 	s.progressAlarm = platform.NewAlarm(env.Clock, s.announceProgress)
 	s.ageClock = ageClock{clock: env.Clock, alarm: platform.NewAlarm(env.Clock, s.storeAgeClock)}
+	s.reportAlarm = platform.NewAlarm(env.Clock, s.reportEmptySpools)
 	s.loadDamageCount()
 	s.payloadReferences, s.payloadAlarm, s.stagings = map[uint64]int64{}, platform.NewAlarm(env.Clock, s.deleteUnusedPayloads), map[string]*staging{}
 	s.checkDisk(s.loadSpools())
@@ -102,6 +106,7 @@ func New(env platform.Env, control Control, gateway *gateway.Gateway, limitBytes
 		wasMember, s.hasJoined = control.IsMember(), s.hasJoined || hasJoined
 		if hasJoined || len(change.Pipelines) > 0 {
 			s.scheduleRecordUpdate()
+			s.reportAlarm.FireWithin(0)
 			for _, current := range platform.ListSortedValues(s.spools) {
 				current.uploader.retryNow()
 			}

@@ -23,6 +23,7 @@ type State struct {
 	acknowledged  map[Edge]Position
 	failures      map[string]*steplogpb.Failure
 	deadLetters   deadLetterCopies
+	watermarks    watermarkTable
 	layoutReaders *steplogpb.LayoutReaders
 	// generationStarts holds the first message of each client edge after each forced recovery.
 	generationStarts []*steplogpb.EdgePosition
@@ -166,7 +167,7 @@ func (s *State) applyStep(record Record) {
 	}
 	delete(s.failures, step.RetriedMessageId)
 	s.inputCount += uint64(step.SourceInputCount)
-	if step.IsExpired {
+	if s.watermarks.apply(step.Watermarks); step.IsExpired {
 		s.expiredCount++
 	}
 	switch input := step.Input.(type) {

@@ -38,6 +38,7 @@ func (s *State) encode() *steplogpb.State {
 		StableBallot:          s.stableBallot,
 		CodeKind:              s.codeKind,
 		ReportedVersion:       s.reportedVersion,
+		Watermarks:            s.GetWatermarks(),
 		ExpiredCount:          s.expiredCount,
 		ClockMs:               s.clockMilliseconds,
 	}
@@ -83,6 +84,7 @@ func decodeState(encoded *steplogpb.State) *State {
 		reportedVersion: encoded.GetReportedVersion(),
 		endVersions:     map[ident.TaskID]uint64{},
 	}
+	state.watermarks.apply(encoded.GetWatermarks())
 	state.expiredCount, state.clockMilliseconds = encoded.GetExpiredCount(), encoded.GetClockMs()
 	state.generationStarts, state.deletedConsumers = slices.Clone(encoded.GetGenerationStarts()), slices.Clone(encoded.GetDeletedConsumers())
 	for _, input := range encoded.GetInputs() {

@@ -76,6 +76,7 @@ func (m *Machine) AdvanceBatch() {
 }
 
 func (m *Machine) appendOutcome(outcome Outcome) {
+	m.Watermarks.observeSteps(outcome.Completed)
 	switch {
 	case outcome.Append != nil:
 		outcome.Append()
@@ -126,7 +127,9 @@ func (m *Machine) appendBatch(batch []*Step, handlerTime time.Duration) {
 func (m *Machine) finishBatch(batch []*Step, handlerTime time.Duration, inputBytes, loggedBytes int) {
 	m.Throttle.FinishBatch()
 	m.Retention.AddBatch(len(batch), inputBytes, loggedBytes)
-	m.sizer.addBatch(batch, handlerTime, loggedBytes, m.inputs.isInTimerRound)
+	if batch[0].control == nil {
+		m.sizer.addBatch(batch, handlerTime, loggedBytes, m.inputs.isInTimerRound)
+	}
 	if slices.ContainsFunc(batch, func(pending *Step) bool { return pending.hasDeadLetter }) {
 		m.OnDeadLetter()
 	}

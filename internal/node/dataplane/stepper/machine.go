@@ -94,12 +94,13 @@ func (m *Machine) Advance(requiresCheckpoint bool, mustEnd func() bool) {
 		}
 	case m.isAwaitingRetry():
 	case !m.Env.Pipeline.IsPaused && limit.ByteCount > 0 && !m.Appender.HasQueuedEntries():
+		m.Watermarks.advance(m.retries.count > 0)
 		m.startBatch(limit)
 	}
 }
 
 func (m *Machine) hasKeyedTimer() bool {
-	return m.operator.GetKind() == steplogpb.CodeKind_CODE_KIND_KEYED && !m.Env.Pipeline.IsPaused && m.inputs.hasRunnableTimer()
+	return m.operator.GetKind() == steplogpb.CodeKind_CODE_KIND_KEYED && !m.Env.Pipeline.IsPaused && (m.inputs.hasRunnableTimer() || m.Watermarks.hasDueKey())
 }
 
 func (m *Machine) admitCheckpoint(isRequired bool) bool {
@@ -174,7 +175,7 @@ func (m *Machine) runBatch(batch []*Step, limit executor.BatchLimit) {
 	})
 }
 
-// consumeControl logs the effect of an end marker, or of moved state.
+// consumeControl logs the effect of an end marker, a watermark, or moved state.
 func (m *Machine) consumeControl(pending *Step) {
 	outcome := Outcome{Completed: []*Step{pending}}
 	pending.Logged.HasControlInput = true
@@ -186,9 +187,15 @@ func (m *Machine) consumeControl(pending *Step) {
 			m.Appender.Append(&steplogpb.Record{CodeKind: kind})
 		}
 		outcome.Append = func() {
+			m.Watermarks.observeControl(pending)
 			m.appendBatch(outcome.Completed, 0)
 			m.Env.LogEvent("input ended")
 			m.Router.SelectInputs()
+		}
+	case pending.control.GetWatermark() != nil:
+		outcome.Append = func() {
+			m.Watermarks.observeControl(pending)
+			m.appendBatch(outcome.Completed, 0)
 		}
 	case pending.control.GetState() == nil:
 		m.host.ReportDataLoss(errcode.New(errcode.DataUnavailable, "control message %s cannot be decoded", pending.Message.ID))

@@ -6,6 +6,8 @@
 package stepper
 
 import (
+	"time"
+
 	"furrow.example/furrow/internal/node/dataplane/admission"
 	"furrow.example/furrow/internal/node/dataplane/keyedstate"
 	"furrow.example/furrow/internal/node/dataplane/proxy"
@@ -39,6 +41,8 @@ type Publishes interface {
 	TakeMessage() *steplogpb.Published
 	MarkLogged()
 	Rewind()
+	// HasPendingMessage reports whether a message of producer may be waiting.
+	HasPendingMessage(producer string) bool
 }
 
 // Host runs the instances of a task's code. All methods but HandleCheckpoint close the Machine.
@@ -71,6 +75,8 @@ type Config struct {
 	// GetDamageCount and SpoolLimitBytes provide those of executor.Step. Only a per-node task has them.
 	GetDamageCount  func() uint64
 	SpoolLimitBytes int64
+	// ReadFleetTime returns the calendar time on which most nodes agree, or this node's own until it has asked them. A per-node task has none.
+	ReadFleetTime func() (fleetTime time.Time, isConfirmed bool)
 	// TimerScope is a part of the ids of new timers. It separates those of per-node tasks, which share a task id, and whose logs can be rolled back.
 	TimerScope string
 }
@@ -78,7 +84,8 @@ type Config struct {
 // Stepper starts a Machine for each instance of one epoch, and holds what outlasts an instance.
 type Stepper struct {
 	Config
-	token fencingToken
+	Watermarks *Watermarks
+	token      fencingToken
 	// interrupted is the last batch that ended without the checksum that its effects need.
 	interrupted interruptedBatch
 	// checksumlessRevision is the last revision whose code has failed to compute such a checksum, or 0.
@@ -91,7 +98,9 @@ type Stepper struct {
 
 // New returns a Stepper.
 func New(config Config) *Stepper {
-	return &Stepper{Config: config, token: newFencingToken(config.Env, config.Appender, config.Log)}
+	s := &Stepper{Config: config, token: newFencingToken(config.Env, config.Appender, config.Log)}
+	s.Watermarks = newWatermarks(&s.Config)
+	return s
 }
 
 // StartMachine takes an instance that has reached the end of the log, by the replay of backlog.
@@ -120,6 +129,8 @@ func (s *Stepper) newOperator(host Host, instance *taskcode.Instance) Operator {
 		return &sourceOperator{keyedOperator: keyedOperator{code}}
 	case instance.Stage.GetSink() != nil:
 		return &sinkOperator{statelessOperator{code}}
+	case instance.Stage.GetEventTime() != nil:
+		return newWindowOperator(code)
 	case instance.Traits.IsKeyed:
 		return &keyedOperator{code}
 	case instance.Traits.IsStateless:

@@ -42,6 +42,7 @@ func Launch(launcher executor.Launcher, id ident.TaskID, pipeline *controlstate.
 	definition.Stages[id.StageIndex()] = code.Stage
 	launched := &Instance{Code: code, OnLaunch: func() {}}
 	launched.Instance = launcher.Launch(id, definition, func(traits executor.Traits, err error) {
+		traits, err = executor.AdaptTraits(code.Stage, traits, err)
 		launched.IsReady, launched.Traits, launched.Err = err == nil, traits, err
 		launched.OnLaunch()
 	})

@@ -6,6 +6,7 @@ import (
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/taskstatus/taskstatuspb"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
 // State is the coarse state of a task. Its values are part of the API.
@@ -111,6 +112,8 @@ type Status struct {
 	Consumers                   []Consumer
 	// ExpiredCount counts the inputs that were skipped because of the stage's ttl.
 	ExpiredCount uint64
+	// Watermark is nil unless the task is a window or a join.
+	Watermark *furrowv1.WatermarkStatus
 	// BlockingConsumer is set if the task is Blocked because that consumer's messages fill a disk.
 	BlockingConsumer *Consumer
 	// IsBlockedByTask means that the task is Blocked because the inputs of a downstream task fill a disk.

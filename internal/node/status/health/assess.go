@@ -98,6 +98,9 @@ func (s Subject) assessDeadLetters(status TaskStatus, consumer *taskstatus.Consu
 	if status.Epoch > 1 && !status.hasOwnDeadLetter {
 		remedy += " or " + s.formatTaskCommand("logs", "--node", "FORMER_OWNER")
 	}
+	if s.getStage().GetEventTime() != nil {
+		remedy = "read their header furrow-reason; for late messages, raise `allowed_lateness`, `idle_timeout` or `max_absence`; otherwise " + remedy
+	}
 	if consumer != nil {
 		cause, remedy = cause+"; "+consumer.DescribeBacklog(), remedy+"; "+s.formatConsumerRemedy(*consumer)
 	}
@@ -152,7 +155,7 @@ func (s Subject) countOutputStages(isDeadLetters bool) (stageCount int) {
 		return len(spec.ListFinals(s.Record.Spec))
 	}
 	for _, stage := range s.Record.Spec.GetStages() {
-		if stage.GetDeadLetter() && !spec.IsRetired(stage) {
+		if spec.HasDeadLetters(stage) && !spec.IsRetired(stage) {
 			stageCount++
 		}
 	}

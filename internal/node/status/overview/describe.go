@@ -80,7 +80,7 @@ func (r *TaskRow) ApplyStatus(status *querypb.TaskStatus) {
 	if status.GetHasCounts() {
 		r.InputCount, r.OutputCount = new(status.GetInputCount()), new(status.GetOutputCount())
 		r.BacklogCount, r.TimerCount, r.RetainedBytes = new(status.GetBacklogCount()), status.TimerCount, new(status.GetRetainedBytes())
-		r.ExpiredCount = status.GetExpiredCount()
+		r.ExpiredCount, r.Watermark = status.GetExpiredCount(), status.GetWatermark()
 	}
 	if r.Health = status.GetHealth(); r.Health == nil {
 		r.markUnassessed()

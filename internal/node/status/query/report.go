@@ -21,6 +21,9 @@ const (
 func (s *Service) sendReport(to string, requestID uint64, request *querypb.Request) {
 	usage := s.env.Store.Usage()
 	report := &querypb.Report{DiskUsedBytes: usage.LiveBytes, DiskCapacityBytes: usage.CapacityBytes}
+	if request.GetWithTime() {
+		report.UnixNanoseconds = s.env.Clock.WallTime().UnixNano()
+	}
 	for _, status := range s.monitor.ListStatuses() {
 		switch {
 		case request.GetAllTasks(), status.Task.Pipeline() == ident.PipelineID(request.GetPipeline()),
@@ -113,6 +116,7 @@ func encodeStatus(status health.TaskStatus) *querypb.TaskStatus {
 		OutputCount:       status.OutputCount,
 		BacklogCount:      status.BacklogCount,
 		TimerCount:        new(status.TimerCount),
+		Watermark:         status.Watermark,
 		ExpiredCount:      status.ExpiredCount,
 		RetainedBytes:     status.RetainedBytes,
 		HasCounts:         status.HasCounts,

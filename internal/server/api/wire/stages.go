@@ -23,7 +23,7 @@ func ListTaskGroups(pipeline *furrowv1.PipelineSpec, layout *furrowv1.PipelineLa
 	for index, stage := range pipeline.GetStages() {
 		groups = append(groups, &furrowv1.TaskGroup{
 			Stage: spec.GetDefinedName(stage), Parallelism: stage.GetParallelism(),
-			IsSource: slices.Contains(sources, index), HasResults: slices.Contains(finals, index), HasDeadLetters: stage.GetDeadLetter(),
+			IsSource: slices.Contains(sources, index), HasResults: slices.Contains(finals, index), HasDeadLetters: spec.HasDeadLetters(stage),
 		})
 	}
 	return groups

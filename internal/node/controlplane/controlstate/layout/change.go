@@ -105,7 +105,7 @@ func (c *change) defineStage(stage *furrowv1.StageSpec) {
 // handOverStage connects a stage to its successor alone. Its tasks need no code and no resources from then on.
 func (c *change) handOverStage(index, successorIndex int) {
 	stage, handoverVersion := c.spec.Stages[index], c.version-1
-	c.spec.Stages[index] = &furrowv1.StageSpec{Name: spec.FormatEntryName(stage), Parallelism: stage.Parallelism, DeadLetter: stage.DeadLetter}
+	c.spec.Stages[index] = &furrowv1.StageSpec{Name: spec.FormatEntryName(stage), Parallelism: stage.Parallelism, DeadLetter: spec.HasDeadLetters(stage)}
 	if len(stage.Inputs) > 0 {
 		c.endStage(index)
 	}
@@ -169,7 +169,7 @@ func (g Graph) ReleaseTask(id ident.TaskID, resultCount, deadLetterCount uint64,
 	if len(released.ReleasedPartitions) == len(g.ListTasks(index)) {
 		history.Stages[index] = &controlstatepb.StageLayout{
 			EndVersion: released.EndVersion, IsDeleted: true, ResultCount: released.ResultCount, DeadLetterCount: released.DeadLetterCount,
-			HadDeadLetters:    released.HadDeadLetters || stages[index].DeadLetter && protocolVersion >= InheritanceProtocolVersion,
+			HadDeadLetters:    released.HadDeadLetters || spec.HasDeadLetters(stages[index]) && protocolVersion >= InheritanceProtocolVersion,
 			OrphanedConsumers: released.OrphanedConsumers,
 		}
 		stages[index] = &furrowv1.StageSpec{Name: stages[index].Name}

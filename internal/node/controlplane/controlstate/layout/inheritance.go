@@ -22,7 +22,7 @@ const InheritanceProtocolVersion = 3
 // HasDeadLetters reports whether any stage with the name of this one has or had dead letters.
 func (g Graph) HasDeadLetters(stageIndex int) bool {
 	for index, stage := range g.stages {
-		if (stage.DeadLetter || g.Stages[index].HadDeadLetters) && g.haveSameName(index, stageIndex) {
+		if (spec.HasDeadLetters(stage) || g.Stages[index].HadDeadLetters) && g.haveSameName(index, stageIndex) {
 			return true
 		}
 	}
@@ -80,7 +80,7 @@ func (g Graph) selectByName(candidates []int, stageIndex int) (selected []int, f
 // recordOutputs follows all other parts of the change from previous.
 func (c *change) recordOutputs(previous Graph) {
 	for index, stage := range previous.stages {
-		if stage.DeadLetter && !c.spec.Stages[index].DeadLetter {
+		if spec.HasDeadLetters(stage) && !spec.HasDeadLetters(c.spec.Stages[index]) {
 			c.history.Stages[index].HadDeadLetters, c.history.Version = true, c.version
 		}
 	}

@@ -113,6 +113,17 @@ func (g Graph) ListReadableSenders(stageIndex int, getEndVersion func(sender ide
 	return senders
 }
 
+// ListOpenSenders returns the tasks from which a task of the stage may still receive a message, now or later. isKnown is
+// false if it has consumed an end marker of a later version, which may have further senders.
+func (g Graph) ListOpenSenders(stageIndex int, getEndVersion func(sender ident.TaskID) uint64) (senders []ident.TaskID, isKnown bool) {
+	for _, connection := range g.Connections {
+		if int(connection.ReceiverIndex) == stageIndex {
+			senders = append(senders, g.listPendingSenders(connection, getEndVersion)...)
+		}
+	}
+	return senders, !slices.ContainsFunc(g.ListSenders(stageIndex), func(sender ident.TaskID) bool { return getEndVersion(sender) > g.Version })
+}
+
 // mustFollow reports whether connection is read only after the end of earlier, which has the same receiver.
 func (g Graph) mustFollow(connection, earlier *controlstatepb.Connection) bool {
 	for _, handover := range g.Connections {

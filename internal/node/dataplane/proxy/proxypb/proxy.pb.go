@@ -1075,6 +1075,7 @@ type Request struct {
 	//	*Request_ReadState
 	//	*Request_WriteState
 	//	*Request_StageRange
+	//	*Request_EmptySpool
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1251,6 +1252,15 @@ func (x *Request) GetStageRange() *steplogpb.InputRange {
 	return nil
 }
 
+func (x *Request) GetEmptySpool() *EmptySpool {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_EmptySpool); ok {
+			return x.EmptySpool
+		}
+	}
+	return nil
+}
+
 type isRequest_Operation interface {
 	isRequest_Operation()
 }
@@ -1303,6 +1313,11 @@ type Request_StageRange struct {
 	StageRange *steplogpb.InputRange `protobuf:"bytes,70,opt,name=stage_range,json=stageRange,proto3,oneof"`
 }
 
+type Request_EmptySpool struct {
+	// From protocol version 4. The reply has fleet_unix_nanoseconds.
+	EmptySpool *EmptySpool `protobuf:"bytes,250,opt,name=empty_spool,json=emptySpool,proto3,oneof"`
+}
+
 func (*Request_Publish) isRequest_Operation() {}
 
 func (*Request_GetProducer) isRequest_Operation() {}
@@ -1324,6 +1339,8 @@ func (*Request_ReadState) isRequest_Operation() {}
 func (*Request_WriteState) isRequest_Operation() {}
 
 func (*Request_StageRange) isRequest_Operation() {}
+
+func (*Request_EmptySpool) isRequest_Operation() {}
 
 // ProducerClaim asks to bind a producer's name to an API token, unless it is bound to another that is not revoked.
 type ProducerClaim struct {
@@ -1379,6 +1396,60 @@ func (x *ProducerClaim) GetNeedsBinding() bool {
 	return false
 }
 
+// EmptySpool tells a task whose watermark may wait for a node that this node holds no message for it.
+type EmptySpool struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Producer string                 `protobuf:"bytes,1,opt,name=producer,proto3" json:"producer,omitempty"`
+	// The fleet_unix_nanoseconds of the reply that has just arrived, so that a delayed request shows its age. 0 only asks for that.
+	SinceUnixNanoseconds int64 `protobuf:"fixed64,2,opt,name=since_unix_nanoseconds,json=sinceUnixNanoseconds,proto3" json:"since_unix_nanoseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *EmptySpool) Reset() {
+	*x = EmptySpool{}
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EmptySpool) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EmptySpool) ProtoMessage() {}
+
+func (x *EmptySpool) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EmptySpool.ProtoReflect.Descriptor instead.
+func (*EmptySpool) Descriptor() ([]byte, []int) {
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *EmptySpool) GetProducer() string {
+	if x != nil {
+		return x.Producer
+	}
+	return ""
+}
+
+func (x *EmptySpool) GetSinceUnixNanoseconds() int64 {
+	if x != nil {
+		return x.SinceUnixNanoseconds
+	}
+	return 0
+}
+
 // DeleteProducers deletes the positions of producers. The reply has those that existed.
 type DeleteProducers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1389,7 +1460,7 @@ type DeleteProducers struct {
 
 func (x *DeleteProducers) Reset() {
 	*x = DeleteProducers{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[12]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1472,7 @@ func (x *DeleteProducers) String() string {
 func (*DeleteProducers) ProtoMessage() {}
 
 func (x *DeleteProducers) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[12]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1485,7 @@ func (x *DeleteProducers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteProducers.ProtoReflect.Descriptor instead.
 func (*DeleteProducers) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{12}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeleteProducers) GetNames() []string {
@@ -1437,7 +1508,7 @@ type StateRequest struct {
 
 func (x *StateRequest) Reset() {
 	*x = StateRequest{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[13]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1520,7 @@ func (x *StateRequest) String() string {
 func (*StateRequest) ProtoMessage() {}
 
 func (x *StateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[13]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1533,7 @@ func (x *StateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateRequest.ProtoReflect.Descriptor instead.
 func (*StateRequest) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{13}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StateRequest) GetTransferId() uint64 {
@@ -1515,7 +1586,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[14]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1598,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[14]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1611,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{14}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Publish) GetProducer() string {
@@ -1650,7 +1721,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[15]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1733,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[15]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +1746,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{15}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Message) GetKey() []byte {
@@ -1756,7 +1827,7 @@ type OpenCursor struct {
 
 func (x *OpenCursor) Reset() {
 	*x = OpenCursor{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[16]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1839,7 @@ func (x *OpenCursor) String() string {
 func (*OpenCursor) ProtoMessage() {}
 
 func (x *OpenCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[16]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1852,7 @@ func (x *OpenCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenCursor.ProtoReflect.Descriptor instead.
 func (*OpenCursor) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{16}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OpenCursor) GetEdge() uint32 {
@@ -1848,14 +1919,15 @@ type Reply struct {
 	// The size of the payload's prefix that the owner has, or of the payload if it has accepted that sequence number.
 	StagedBytes uint32 `protobuf:"varint,70,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
 	// With OUTCOME_UNSPECIFIED: the owner lacks a part of the staged payload.
-	LacksPayload  bool `protobuf:"varint,71,opt,name=lacks_payload,json=lacksPayload,proto3" json:"lacks_payload,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LacksPayload         bool  `protobuf:"varint,71,opt,name=lacks_payload,json=lacksPayload,proto3" json:"lacks_payload,omitempty"`
+	FleetUnixNanoseconds int64 `protobuf:"fixed64,250,opt,name=fleet_unix_nanoseconds,json=fleetUnixNanoseconds,proto3" json:"fleet_unix_nanoseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[17]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +1939,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[17]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +1952,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{17}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -2002,6 +2074,13 @@ func (x *Reply) GetLacksPayload() bool {
 	return false
 }
 
+func (x *Reply) GetFleetUnixNanoseconds() int64 {
+	if x != nil {
+		return x.FleetUnixNanoseconds
+	}
+	return 0
+}
+
 var File_furrow_proxy_v1_proxy_proto protoreflect.FileDescriptor
 
 const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
@@ -2082,7 +2161,7 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1d\n" +
 	"\n" +
 	"is_gateway\x18\x02 \x01(\bR\tisGateway\x12\x16\n" +
-	"\x06ballot\x18\x03 \x01(\x04R\x06ballot\"\xbd\x06\n" +
+	"\x06ballot\x18\x03 \x01(\x04R\x06ballot\"\xfe\x06\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\n" +
@@ -2105,11 +2184,17 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\vwrite_state\x18= \x01(\v2\x1d.furrow.proxy.v1.StateRequestH\x00R\n" +
 	"writeState\x12@\n" +
 	"\vstage_range\x18F \x01(\v2\x1d.furrow.steplog.v1.InputRangeH\x00R\n" +
-	"stageRangeB\v\n" +
+	"stageRange\x12?\n" +
+	"\vempty_spool\x18\xfa\x01 \x01(\v2\x1b.furrow.proxy.v1.EmptySpoolH\x00R\n" +
+	"emptySpoolB\v\n" +
 	"\toperation\"O\n" +
 	"\rProducerClaim\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12#\n" +
-	"\rneeds_binding\x18\x02 \x01(\bR\fneedsBinding\"'\n" +
+	"\rneeds_binding\x18\x02 \x01(\bR\fneedsBinding\"^\n" +
+	"\n" +
+	"EmptySpool\x12\x1a\n" +
+	"\bproducer\x18\x01 \x01(\tR\bproducer\x124\n" +
+	"\x16since_unix_nanoseconds\x18\x02 \x01(\x10R\x14sinceUnixNanoseconds\"'\n" +
 	"\x0fDeleteProducers\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"x\n" +
 	"\fStateRequest\x12\x1f\n" +
@@ -2151,7 +2236,7 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x03 \x01(\x04H\x00R\rafterSequence\x88\x01\x01\x12.\n" +
 	"\x05scope\x18< \x01(\x0e2\x18.furrow.v1.ConsumerScopeR\x05scope\x12\x1a\n" +
 	"\brevision\x18= \x01(\x04R\brevisionB\x11\n" +
-	"\x0f_after_sequence\"\xdb\x05\n" +
+	"\x0f_after_sequence\"\x92\x06\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x122\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x18.furrow.proxy.v1.OutcomeR\aoutcome\x12,\n" +
@@ -2171,7 +2256,8 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\n" +
 	"state_page\x18< \x01(\v2\x14.furrow.v1.StatePageR\tstatePage\x12!\n" +
 	"\fstaged_bytes\x18F \x01(\rR\vstagedBytes\x12#\n" +
-	"\rlacks_payload\x18G \x01(\bR\flacksPayload*P\n" +
+	"\rlacks_payload\x18G \x01(\bR\flacksPayload\x125\n" +
+	"\x16fleet_unix_nanoseconds\x18\xfa\x01 \x01(\x10R\x14fleetUnixNanoseconds*P\n" +
 	"\bPressure\x12\x18\n" +
 	"\x14PRESSURE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10PRESSURE_FILLING\x10\x01\x12\x14\n" +
@@ -2194,7 +2280,7 @@ func file_furrow_proxy_v1_proxy_proto_rawDescGZIP() []byte {
 }
 
 var file_furrow_proxy_v1_proxy_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_furrow_proxy_v1_proxy_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_furrow_proxy_v1_proxy_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_furrow_proxy_v1_proxy_proto_goTypes = []any{
 	(Pressure)(0),                // 0: furrow.proxy.v1.Pressure
 	(Outcome)(0),                 // 1: furrow.proxy.v1.Outcome
@@ -2210,19 +2296,20 @@ var file_furrow_proxy_v1_proxy_proto_goTypes = []any{
 	(*Lookup)(nil),               // 11: furrow.proxy.v1.Lookup
 	(*Request)(nil),              // 12: furrow.proxy.v1.Request
 	(*ProducerClaim)(nil),        // 13: furrow.proxy.v1.ProducerClaim
-	(*DeleteProducers)(nil),      // 14: furrow.proxy.v1.DeleteProducers
-	(*StateRequest)(nil),         // 15: furrow.proxy.v1.StateRequest
-	(*Publish)(nil),              // 16: furrow.proxy.v1.Publish
-	(*Message)(nil),              // 17: furrow.proxy.v1.Message
-	(*OpenCursor)(nil),           // 18: furrow.proxy.v1.OpenCursor
-	(*Reply)(nil),                // 19: furrow.proxy.v1.Reply
-	(*steplogpb.Position)(nil),   // 20: furrow.steplog.v1.Position
-	(*identpb.Error)(nil),        // 21: furrow.ident.v1.Error
-	(*steplogpb.Cursor)(nil),     // 22: furrow.steplog.v1.Cursor
-	(*steplogpb.InputRange)(nil), // 23: furrow.steplog.v1.InputRange
-	(*v1.StatePage)(nil),         // 24: furrow.v1.StatePage
-	(*steplogpb.Producer)(nil),   // 25: furrow.steplog.v1.Producer
-	(v1.ConsumerScope)(0),        // 26: furrow.v1.ConsumerScope
+	(*EmptySpool)(nil),           // 14: furrow.proxy.v1.EmptySpool
+	(*DeleteProducers)(nil),      // 15: furrow.proxy.v1.DeleteProducers
+	(*StateRequest)(nil),         // 16: furrow.proxy.v1.StateRequest
+	(*Publish)(nil),              // 17: furrow.proxy.v1.Publish
+	(*Message)(nil),              // 18: furrow.proxy.v1.Message
+	(*OpenCursor)(nil),           // 19: furrow.proxy.v1.OpenCursor
+	(*Reply)(nil),                // 20: furrow.proxy.v1.Reply
+	(*steplogpb.Position)(nil),   // 21: furrow.steplog.v1.Position
+	(*identpb.Error)(nil),        // 22: furrow.ident.v1.Error
+	(*steplogpb.Cursor)(nil),     // 23: furrow.steplog.v1.Cursor
+	(*steplogpb.InputRange)(nil), // 24: furrow.steplog.v1.InputRange
+	(*v1.StatePage)(nil),         // 25: furrow.v1.StatePage
+	(*steplogpb.Producer)(nil),   // 26: furrow.steplog.v1.Producer
+	(v1.ConsumerScope)(0),        // 27: furrow.v1.ConsumerScope
 }
 var file_furrow_proxy_v1_proxy_proto_depIdxs = []int32{
 	3,  // 0: furrow.proxy.v1.Envelope.subscribe:type_name -> furrow.proxy.v1.Subscribe
@@ -2231,39 +2318,40 @@ var file_furrow_proxy_v1_proxy_proto_depIdxs = []int32{
 	6,  // 3: furrow.proxy.v1.Envelope.delivery:type_name -> furrow.proxy.v1.Delivery
 	10, // 4: furrow.proxy.v1.Envelope.location:type_name -> furrow.proxy.v1.Location
 	12, // 5: furrow.proxy.v1.Envelope.request:type_name -> furrow.proxy.v1.Request
-	19, // 6: furrow.proxy.v1.Envelope.reply:type_name -> furrow.proxy.v1.Reply
+	20, // 6: furrow.proxy.v1.Envelope.reply:type_name -> furrow.proxy.v1.Reply
 	11, // 7: furrow.proxy.v1.Envelope.lookup:type_name -> furrow.proxy.v1.Lookup
-	20, // 8: furrow.proxy.v1.Subscribe.after:type_name -> furrow.steplog.v1.Position
+	21, // 8: furrow.proxy.v1.Subscribe.after:type_name -> furrow.steplog.v1.Position
 	4,  // 9: furrow.proxy.v1.Subscribe.progress:type_name -> furrow.proxy.v1.Progress
-	20, // 10: furrow.proxy.v1.Progress.released:type_name -> furrow.steplog.v1.Position
+	21, // 10: furrow.proxy.v1.Progress.released:type_name -> furrow.steplog.v1.Position
 	7,  // 11: furrow.proxy.v1.Delivery.parts:type_name -> furrow.proxy.v1.Part
 	9,  // 12: furrow.proxy.v1.Delivery.retention:type_name -> furrow.proxy.v1.Retention
-	21, // 13: furrow.proxy.v1.Delivery.error:type_name -> furrow.ident.v1.Error
+	22, // 13: furrow.proxy.v1.Delivery.error:type_name -> furrow.ident.v1.Error
 	8,  // 14: furrow.proxy.v1.Part.range:type_name -> furrow.proxy.v1.FragmentRange
 	0,  // 15: furrow.proxy.v1.Retention.pressure:type_name -> furrow.proxy.v1.Pressure
 	13, // 16: furrow.proxy.v1.Request.claim:type_name -> furrow.proxy.v1.ProducerClaim
-	16, // 17: furrow.proxy.v1.Request.publish:type_name -> furrow.proxy.v1.Publish
-	18, // 18: furrow.proxy.v1.Request.open_cursor:type_name -> furrow.proxy.v1.OpenCursor
-	22, // 19: furrow.proxy.v1.Request.set_cursor:type_name -> furrow.steplog.v1.Cursor
-	14, // 20: furrow.proxy.v1.Request.delete_producers:type_name -> furrow.proxy.v1.DeleteProducers
-	15, // 21: furrow.proxy.v1.Request.read_state:type_name -> furrow.proxy.v1.StateRequest
-	15, // 22: furrow.proxy.v1.Request.write_state:type_name -> furrow.proxy.v1.StateRequest
-	23, // 23: furrow.proxy.v1.Request.stage_range:type_name -> furrow.steplog.v1.InputRange
-	24, // 24: furrow.proxy.v1.StateRequest.page:type_name -> furrow.v1.StatePage
-	17, // 25: furrow.proxy.v1.Publish.messages:type_name -> furrow.proxy.v1.Message
-	25, // 26: furrow.proxy.v1.Publish.request_start:type_name -> furrow.steplog.v1.Producer
-	26, // 27: furrow.proxy.v1.OpenCursor.scope:type_name -> furrow.v1.ConsumerScope
-	1,  // 28: furrow.proxy.v1.Reply.outcome:type_name -> furrow.proxy.v1.Outcome
-	21, // 29: furrow.proxy.v1.Reply.error:type_name -> furrow.ident.v1.Error
-	25, // 30: furrow.proxy.v1.Reply.producer:type_name -> furrow.steplog.v1.Producer
-	20, // 31: furrow.proxy.v1.Reply.position:type_name -> furrow.steplog.v1.Position
-	25, // 32: furrow.proxy.v1.Reply.producers:type_name -> furrow.steplog.v1.Producer
-	24, // 33: furrow.proxy.v1.Reply.state_page:type_name -> furrow.v1.StatePage
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	17, // 17: furrow.proxy.v1.Request.publish:type_name -> furrow.proxy.v1.Publish
+	19, // 18: furrow.proxy.v1.Request.open_cursor:type_name -> furrow.proxy.v1.OpenCursor
+	23, // 19: furrow.proxy.v1.Request.set_cursor:type_name -> furrow.steplog.v1.Cursor
+	15, // 20: furrow.proxy.v1.Request.delete_producers:type_name -> furrow.proxy.v1.DeleteProducers
+	16, // 21: furrow.proxy.v1.Request.read_state:type_name -> furrow.proxy.v1.StateRequest
+	16, // 22: furrow.proxy.v1.Request.write_state:type_name -> furrow.proxy.v1.StateRequest
+	24, // 23: furrow.proxy.v1.Request.stage_range:type_name -> furrow.steplog.v1.InputRange
+	14, // 24: furrow.proxy.v1.Request.empty_spool:type_name -> furrow.proxy.v1.EmptySpool
+	25, // 25: furrow.proxy.v1.StateRequest.page:type_name -> furrow.v1.StatePage
+	18, // 26: furrow.proxy.v1.Publish.messages:type_name -> furrow.proxy.v1.Message
+	26, // 27: furrow.proxy.v1.Publish.request_start:type_name -> furrow.steplog.v1.Producer
+	27, // 28: furrow.proxy.v1.OpenCursor.scope:type_name -> furrow.v1.ConsumerScope
+	1,  // 29: furrow.proxy.v1.Reply.outcome:type_name -> furrow.proxy.v1.Outcome
+	22, // 30: furrow.proxy.v1.Reply.error:type_name -> furrow.ident.v1.Error
+	26, // 31: furrow.proxy.v1.Reply.producer:type_name -> furrow.steplog.v1.Producer
+	21, // 32: furrow.proxy.v1.Reply.position:type_name -> furrow.steplog.v1.Position
+	26, // 33: furrow.proxy.v1.Reply.producers:type_name -> furrow.steplog.v1.Producer
+	25, // 34: furrow.proxy.v1.Reply.state_page:type_name -> furrow.v1.StatePage
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_furrow_proxy_v1_proxy_proto_init() }
@@ -2294,16 +2382,17 @@ func file_furrow_proxy_v1_proxy_proto_init() {
 		(*Request_ReadState)(nil),
 		(*Request_WriteState)(nil),
 		(*Request_StageRange)(nil),
+		(*Request_EmptySpool)(nil),
 	}
-	file_furrow_proxy_v1_proxy_proto_msgTypes[14].OneofWrappers = []any{}
-	file_furrow_proxy_v1_proxy_proto_msgTypes[16].OneofWrappers = []any{}
+	file_furrow_proxy_v1_proxy_proto_msgTypes[15].OneofWrappers = []any{}
+	file_furrow_proxy_v1_proxy_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_proxy_v1_proxy_proto_rawDesc), len(file_furrow_proxy_v1_proxy_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

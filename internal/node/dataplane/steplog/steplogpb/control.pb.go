@@ -29,9 +29,12 @@ type Control struct {
 	//	*Control_EndVersion
 	//	*Control_State
 	//	*Control_Forwarded
+	//	*Control_Watermark
 	Kind isControl_Kind `protobuf_oneof:"kind"`
 	// In the marker that follows moved state, State.code_kind of the sender.
-	CodeKind      CodeKind `protobuf:"varint,4,opt,name=code_kind,json=codeKind,proto3,enum=furrow.steplog.v1.CodeKind" json:"code_kind,omitempty"`
+	CodeKind CodeKind `protobuf:"varint,4,opt,name=code_kind,json=codeKind,proto3,enum=furrow.steplog.v1.CodeKind" json:"code_kind,omitempty"`
+	// In that marker too: the sender's Watermarks.closed_times.
+	ClosedTimes   []*ClosedTime `protobuf:"bytes,6,rep,name=closed_times,json=closedTimes,proto3" json:"closed_times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,11 +103,27 @@ func (x *Control) GetForwarded() *Forwarded {
 	return nil
 }
 
+func (x *Control) GetWatermark() *Watermark {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_Watermark); ok {
+			return x.Watermark
+		}
+	}
+	return nil
+}
+
 func (x *Control) GetCodeKind() CodeKind {
 	if x != nil {
 		return x.CodeKind
 	}
 	return CodeKind_CODE_KIND_UNSPECIFIED
+}
+
+func (x *Control) GetClosedTimes() []*ClosedTime {
+	if x != nil {
+		return x.ClosedTimes
+	}
+	return nil
 }
 
 type isControl_Kind interface {
@@ -124,11 +143,17 @@ type Control_Forwarded struct {
 	Forwarded *Forwarded `protobuf:"bytes,3,opt,name=forwarded,proto3,oneof"`
 }
 
+type Control_Watermark struct {
+	Watermark *Watermark `protobuf:"bytes,5,opt,name=watermark,proto3,oneof"`
+}
+
 func (*Control_EndVersion) isControl_Kind() {}
 
 func (*Control_State) isControl_Kind() {}
 
 func (*Control_Forwarded) isControl_Kind() {}
+
+func (*Control_Watermark) isControl_Kind() {}
 
 // MovedState is a part of the state of a rescaled stage.
 type MovedState struct {
@@ -249,13 +274,15 @@ var File_furrow_steplog_v1_control_proto protoreflect.FileDescriptor
 
 const file_furrow_steplog_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffurrow/steplog/v1/control.proto\x12\x11furrow.steplog.v1\x1a\x1ffurrow/steplog/v1/steplog.proto\"\xe3\x01\n" +
+	"\x1ffurrow/steplog/v1/control.proto\x12\x11furrow.steplog.v1\x1a\x1ffurrow/steplog/v1/steplog.proto\x1a!furrow/steplog/v1/watermark.proto\"\xe3\x02\n" +
 	"\aControl\x12!\n" +
 	"\vend_version\x18\x01 \x01(\x04H\x00R\n" +
 	"endVersion\x125\n" +
 	"\x05state\x18\x02 \x01(\v2\x1d.furrow.steplog.v1.MovedStateH\x00R\x05state\x12<\n" +
-	"\tforwarded\x18\x03 \x01(\v2\x1c.furrow.steplog.v1.ForwardedH\x00R\tforwarded\x128\n" +
-	"\tcode_kind\x18\x04 \x01(\x0e2\x1b.furrow.steplog.v1.CodeKindR\bcodeKindB\x06\n" +
+	"\tforwarded\x18\x03 \x01(\v2\x1c.furrow.steplog.v1.ForwardedH\x00R\tforwarded\x12<\n" +
+	"\twatermark\x18\x05 \x01(\v2\x1c.furrow.steplog.v1.WatermarkH\x00R\twatermark\x128\n" +
+	"\tcode_kind\x18\x04 \x01(\x0e2\x1b.furrow.steplog.v1.CodeKindR\bcodeKind\x12@\n" +
+	"\fclosed_times\x18\x06 \x03(\v2\x1d.furrow.steplog.v1.ClosedTimeR\vclosedTimesB\x06\n" +
 	"\x04kind\"}\n" +
 	"\n" +
 	"MovedState\x127\n" +
@@ -283,21 +310,25 @@ var file_furrow_steplog_v1_control_proto_goTypes = []any{
 	(*Control)(nil),     // 0: furrow.steplog.v1.Control
 	(*MovedState)(nil),  // 1: furrow.steplog.v1.MovedState
 	(*Forwarded)(nil),   // 2: furrow.steplog.v1.Forwarded
-	(CodeKind)(0),       // 3: furrow.steplog.v1.CodeKind
-	(*KeyedWrite)(nil),  // 4: furrow.steplog.v1.KeyedWrite
-	(*TimerChange)(nil), // 5: furrow.steplog.v1.TimerChange
+	(*Watermark)(nil),   // 3: furrow.steplog.v1.Watermark
+	(CodeKind)(0),       // 4: furrow.steplog.v1.CodeKind
+	(*ClosedTime)(nil),  // 5: furrow.steplog.v1.ClosedTime
+	(*KeyedWrite)(nil),  // 6: furrow.steplog.v1.KeyedWrite
+	(*TimerChange)(nil), // 7: furrow.steplog.v1.TimerChange
 }
 var file_furrow_steplog_v1_control_proto_depIdxs = []int32{
 	1, // 0: furrow.steplog.v1.Control.state:type_name -> furrow.steplog.v1.MovedState
 	2, // 1: furrow.steplog.v1.Control.forwarded:type_name -> furrow.steplog.v1.Forwarded
-	3, // 2: furrow.steplog.v1.Control.code_kind:type_name -> furrow.steplog.v1.CodeKind
-	4, // 3: furrow.steplog.v1.MovedState.entries:type_name -> furrow.steplog.v1.KeyedWrite
-	5, // 4: furrow.steplog.v1.MovedState.timers:type_name -> furrow.steplog.v1.TimerChange
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3, // 2: furrow.steplog.v1.Control.watermark:type_name -> furrow.steplog.v1.Watermark
+	4, // 3: furrow.steplog.v1.Control.code_kind:type_name -> furrow.steplog.v1.CodeKind
+	5, // 4: furrow.steplog.v1.Control.closed_times:type_name -> furrow.steplog.v1.ClosedTime
+	6, // 5: furrow.steplog.v1.MovedState.entries:type_name -> furrow.steplog.v1.KeyedWrite
+	7, // 6: furrow.steplog.v1.MovedState.timers:type_name -> furrow.steplog.v1.TimerChange
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_furrow_steplog_v1_control_proto_init() }
@@ -306,10 +337,12 @@ func file_furrow_steplog_v1_control_proto_init() {
 		return
 	}
 	file_furrow_steplog_v1_steplog_proto_init()
+	file_furrow_steplog_v1_watermark_proto_init()
 	file_furrow_steplog_v1_control_proto_msgTypes[0].OneofWrappers = []any{
 		(*Control_EndVersion)(nil),
 		(*Control_State)(nil),
 		(*Control_Forwarded)(nil),
+		(*Control_Watermark)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

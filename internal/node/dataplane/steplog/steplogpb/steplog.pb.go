@@ -833,7 +833,8 @@ type Step struct {
 	// What Context.Epoch was, minus the epoch of the entry.
 	TokenOffset uint64 `protobuf:"varint,15,opt,name=token_offset,json=tokenOffset,proto3" json:"token_offset,omitempty"`
 	// The input was older than the stage's ttl, and no code has run.
-	IsExpired     bool `protobuf:"varint,250,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"`
+	IsExpired     bool        `protobuf:"varint,250,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"`
+	Watermarks    *Watermarks `protobuf:"bytes,251,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1047,6 +1048,13 @@ func (x *Step) GetIsExpired() bool {
 		return x.IsExpired
 	}
 	return false
+}
+
+func (x *Step) GetWatermarks() *Watermarks {
+	if x != nil {
+		return x.Watermarks
+	}
+	return nil
 }
 
 type isStep_Input interface {
@@ -2505,8 +2513,9 @@ type State struct {
 	// The kind of the last code that ran the task or its predecessors. It may be unspecified if the stage has one partition.
 	CodeKind CodeKind `protobuf:"varint,111,opt,name=code_kind,json=codeKind,proto3,enum=furrow.steplog.v1.CodeKind" json:"code_kind,omitempty"`
 	// The last Record.clock_ms.
-	ClockMs       uint64 `protobuf:"varint,250,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
-	ExpiredCount  uint64 `protobuf:"varint,251,opt,name=expired_count,json=expiredCount,proto3" json:"expired_count,omitempty"`
+	ClockMs       uint64      `protobuf:"varint,250,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	ExpiredCount  uint64      `protobuf:"varint,251,opt,name=expired_count,json=expiredCount,proto3" json:"expired_count,omitempty"`
+	Watermarks    *Watermarks `protobuf:"bytes,252,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2758,6 +2767,13 @@ func (x *State) GetExpiredCount() uint64 {
 	return 0
 }
 
+func (x *State) GetWatermarks() *Watermarks {
+	if x != nil {
+		return x.Watermarks
+	}
+	return nil
+}
+
 type LayoutReaders_Stage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -2822,7 +2838,7 @@ var File_furrow_steplog_v1_steplog_proto protoreflect.FileDescriptor
 
 const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffurrow/steplog/v1/steplog.proto\x12\x11furrow.steplog.v1\x1a\x1efurrow/v1/consumer_scope.proto\"\xab\x01\n" +
+	"\x1ffurrow/steplog/v1/steplog.proto\x12\x11furrow.steplog.v1\x1a!furrow/steplog/v1/watermark.proto\x1a\x1efurrow/v1/consumer_scope.proto\"\xab\x01\n" +
 	"\x05Entry\x12'\n" +
 	"\x0fcheckpoint_span\x18\x01 \x01(\x04R\x0echeckpointSpan\x123\n" +
 	"\x06record\x18\x02 \x01(\v2\x19.furrow.steplog.v1.RecordH\x00R\x06record\x129\n" +
@@ -2881,7 +2897,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xe4\b\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xa4\t\n" +
 	"\x04Step\x126\n" +
 	"\bupstream\x18\x01 \x01(\v2\x18.furrow.steplog.v1.InputH\x00R\bupstream\x12<\n" +
 	"\tpublished\x18\x02 \x01(\v2\x1c.furrow.steplog.v1.PublishedH\x00R\tpublished\x120\n" +
@@ -2908,7 +2924,10 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x16partial_state_checksum\x18\x16 \x01(\aR\x14partialStateChecksum\x12!\n" +
 	"\ftoken_offset\x18\x0f \x01(\x04R\vtokenOffset\x12\x1e\n" +
 	"\n" +
-	"is_expired\x18\xfa\x01 \x01(\bR\tisExpiredB\a\n" +
+	"is_expired\x18\xfa\x01 \x01(\bR\tisExpired\x12>\n" +
+	"\n" +
+	"watermarks\x18\xfb\x01 \x01(\v2\x1d.furrow.steplog.v1.WatermarksR\n" +
+	"watermarksB\a\n" +
 	"\x05input\"\xe6\x01\n" +
 	"\rLayoutReaders\x12@\n" +
 	"\acurrent\x18\x01 \x03(\v2&.furrow.steplog.v1.LayoutReaders.StageR\acurrent\x12>\n" +
@@ -3035,7 +3054,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12\x1a\n" +
-	"\bmetadata\x18\x04 \x01(\fR\bmetadata\"\xb5\f\n" +
+	"\bmetadata\x18\x04 \x01(\fR\bmetadata\"\xf5\f\n" +
 	"\x05State\x120\n" +
 	"\x06inputs\x18\x01 \x03(\v2\x18.furrow.steplog.v1.InputR\x06inputs\x129\n" +
 	"\aoutputs\x18\x02 \x03(\v2\x1f.furrow.steplog.v1.EdgePositionR\aoutputs\x129\n" +
@@ -3071,7 +3090,10 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x10reported_version\x18n \x01(\x04R\x0freportedVersion\x128\n" +
 	"\tcode_kind\x18o \x01(\x0e2\x1b.furrow.steplog.v1.CodeKindR\bcodeKind\x12\x1a\n" +
 	"\bclock_ms\x18\xfa\x01 \x01(\x04R\aclockMs\x12$\n" +
-	"\rexpired_count\x18\xfb\x01 \x01(\x04R\fexpiredCountJ\x04\b-\x10.*k\n" +
+	"\rexpired_count\x18\xfb\x01 \x01(\x04R\fexpiredCount\x12>\n" +
+	"\n" +
+	"watermarks\x18\xfc\x01 \x01(\v2\x1d.furrow.steplog.v1.WatermarksR\n" +
+	"watermarksJ\x04\b-\x10.*k\n" +
 	"\bCodeKind\x12\x19\n" +
 	"\x15CODE_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13CODE_KIND_STATELESS\x10\x01\x12\x13\n" +
@@ -3127,7 +3149,8 @@ var file_furrow_steplog_v1_steplog_proto_goTypes = []any{
 	(*DeadLetter)(nil),          // 27: furrow.steplog.v1.DeadLetter
 	(*State)(nil),               // 28: furrow.steplog.v1.State
 	(*LayoutReaders_Stage)(nil), // 29: furrow.steplog.v1.LayoutReaders.Stage
-	(v1.ConsumerScope)(0),       // 30: furrow.v1.ConsumerScope
+	(*Watermarks)(nil),          // 30: furrow.steplog.v1.Watermarks
+	(v1.ConsumerScope)(0),       // 31: furrow.v1.ConsumerScope
 }
 var file_furrow_steplog_v1_steplog_proto_depIdxs = []int32{
 	4,  // 0: furrow.steplog.v1.Entry.record:type_name -> furrow.steplog.v1.Record
@@ -3152,37 +3175,39 @@ var file_furrow_steplog_v1_steplog_proto_depIdxs = []int32{
 	18, // 19: furrow.steplog.v1.Step.outputs:type_name -> furrow.steplog.v1.Output
 	20, // 20: furrow.steplog.v1.Step.timer_changes:type_name -> furrow.steplog.v1.TimerChange
 	10, // 21: furrow.steplog.v1.Step.layout_readers:type_name -> furrow.steplog.v1.LayoutReaders
-	29, // 22: furrow.steplog.v1.LayoutReaders.current:type_name -> furrow.steplog.v1.LayoutReaders.Stage
-	29, // 23: furrow.steplog.v1.LayoutReaders.former:type_name -> furrow.steplog.v1.LayoutReaders.Stage
-	8,  // 24: furrow.steplog.v1.Input.position:type_name -> furrow.steplog.v1.Position
-	12, // 25: furrow.steplog.v1.Producer.request_start:type_name -> furrow.steplog.v1.Producer
-	13, // 26: furrow.steplog.v1.Producer.clients:type_name -> furrow.steplog.v1.ClientPosition
-	12, // 27: furrow.steplog.v1.Published.producer:type_name -> furrow.steplog.v1.Producer
-	19, // 28: furrow.steplog.v1.Output.routes:type_name -> furrow.steplog.v1.Route
-	8,  // 29: furrow.steplog.v1.Cursor.position:type_name -> furrow.steplog.v1.Position
-	30, // 30: furrow.steplog.v1.Cursor.scope:type_name -> furrow.v1.ConsumerScope
-	28, // 31: furrow.steplog.v1.Checkpoint.state:type_name -> furrow.steplog.v1.State
-	8,  // 32: furrow.steplog.v1.EdgePosition.position:type_name -> furrow.steplog.v1.Position
-	8,  // 33: furrow.steplog.v1.DeadLetter.position:type_name -> furrow.steplog.v1.Position
-	11, // 34: furrow.steplog.v1.State.inputs:type_name -> furrow.steplog.v1.Input
-	26, // 35: furrow.steplog.v1.State.outputs:type_name -> furrow.steplog.v1.EdgePosition
-	12, // 36: furrow.steplog.v1.State.producers:type_name -> furrow.steplog.v1.Producer
-	21, // 37: furrow.steplog.v1.State.timers:type_name -> furrow.steplog.v1.Timer
-	22, // 38: furrow.steplog.v1.State.cursors:type_name -> furrow.steplog.v1.Cursor
-	26, // 39: furrow.steplog.v1.State.acknowledged:type_name -> furrow.steplog.v1.EdgePosition
-	23, // 40: furrow.steplog.v1.State.failures:type_name -> furrow.steplog.v1.Failure
-	14, // 41: furrow.steplog.v1.State.producer_fences:type_name -> furrow.steplog.v1.ProducerFence
-	15, // 42: furrow.steplog.v1.State.producer_tokens:type_name -> furrow.steplog.v1.ProducerToken
-	26, // 43: furrow.steplog.v1.State.generation_starts:type_name -> furrow.steplog.v1.EdgePosition
-	27, // 44: furrow.steplog.v1.State.dead_letters:type_name -> furrow.steplog.v1.DeadLetter
-	10, // 45: furrow.steplog.v1.State.layout_readers:type_name -> furrow.steplog.v1.LayoutReaders
-	1,  // 46: furrow.steplog.v1.State.import_phase:type_name -> furrow.steplog.v1.ImportPhase
-	0,  // 47: furrow.steplog.v1.State.code_kind:type_name -> furrow.steplog.v1.CodeKind
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	30, // 22: furrow.steplog.v1.Step.watermarks:type_name -> furrow.steplog.v1.Watermarks
+	29, // 23: furrow.steplog.v1.LayoutReaders.current:type_name -> furrow.steplog.v1.LayoutReaders.Stage
+	29, // 24: furrow.steplog.v1.LayoutReaders.former:type_name -> furrow.steplog.v1.LayoutReaders.Stage
+	8,  // 25: furrow.steplog.v1.Input.position:type_name -> furrow.steplog.v1.Position
+	12, // 26: furrow.steplog.v1.Producer.request_start:type_name -> furrow.steplog.v1.Producer
+	13, // 27: furrow.steplog.v1.Producer.clients:type_name -> furrow.steplog.v1.ClientPosition
+	12, // 28: furrow.steplog.v1.Published.producer:type_name -> furrow.steplog.v1.Producer
+	19, // 29: furrow.steplog.v1.Output.routes:type_name -> furrow.steplog.v1.Route
+	8,  // 30: furrow.steplog.v1.Cursor.position:type_name -> furrow.steplog.v1.Position
+	31, // 31: furrow.steplog.v1.Cursor.scope:type_name -> furrow.v1.ConsumerScope
+	28, // 32: furrow.steplog.v1.Checkpoint.state:type_name -> furrow.steplog.v1.State
+	8,  // 33: furrow.steplog.v1.EdgePosition.position:type_name -> furrow.steplog.v1.Position
+	8,  // 34: furrow.steplog.v1.DeadLetter.position:type_name -> furrow.steplog.v1.Position
+	11, // 35: furrow.steplog.v1.State.inputs:type_name -> furrow.steplog.v1.Input
+	26, // 36: furrow.steplog.v1.State.outputs:type_name -> furrow.steplog.v1.EdgePosition
+	12, // 37: furrow.steplog.v1.State.producers:type_name -> furrow.steplog.v1.Producer
+	21, // 38: furrow.steplog.v1.State.timers:type_name -> furrow.steplog.v1.Timer
+	22, // 39: furrow.steplog.v1.State.cursors:type_name -> furrow.steplog.v1.Cursor
+	26, // 40: furrow.steplog.v1.State.acknowledged:type_name -> furrow.steplog.v1.EdgePosition
+	23, // 41: furrow.steplog.v1.State.failures:type_name -> furrow.steplog.v1.Failure
+	14, // 42: furrow.steplog.v1.State.producer_fences:type_name -> furrow.steplog.v1.ProducerFence
+	15, // 43: furrow.steplog.v1.State.producer_tokens:type_name -> furrow.steplog.v1.ProducerToken
+	26, // 44: furrow.steplog.v1.State.generation_starts:type_name -> furrow.steplog.v1.EdgePosition
+	27, // 45: furrow.steplog.v1.State.dead_letters:type_name -> furrow.steplog.v1.DeadLetter
+	10, // 46: furrow.steplog.v1.State.layout_readers:type_name -> furrow.steplog.v1.LayoutReaders
+	1,  // 47: furrow.steplog.v1.State.import_phase:type_name -> furrow.steplog.v1.ImportPhase
+	0,  // 48: furrow.steplog.v1.State.code_kind:type_name -> furrow.steplog.v1.CodeKind
+	30, // 49: furrow.steplog.v1.State.watermarks:type_name -> furrow.steplog.v1.Watermarks
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_furrow_steplog_v1_steplog_proto_init() }
@@ -3190,6 +3215,7 @@ func file_furrow_steplog_v1_steplog_proto_init() {
 	if File_furrow_steplog_v1_steplog_proto != nil {
 		return
 	}
+	file_furrow_steplog_v1_watermark_proto_init()
 	file_furrow_steplog_v1_steplog_proto_msgTypes[0].OneofWrappers = []any{
 		(*Entry_Record)(nil),
 		(*Entry_Fragment)(nil),

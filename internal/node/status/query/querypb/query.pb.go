@@ -143,7 +143,9 @@ type Request struct {
 	// The node refuses publishes to this pipeline until it knows the outcome of its deletion.
 	SuspendedPipeline uint64 `protobuf:"varint,91,opt,name=suspended_pipeline,json=suspendedPipeline,proto3" json:"suspended_pipeline,omitempty"`
 	// Identifies that suspension. Without suspended_pipeline, the request ends it.
-	SuspensionId  uint64 `protobuf:"fixed64,92,opt,name=suspension_id,json=suspensionId,proto3" json:"suspension_id,omitempty"`
+	SuspensionId uint64 `protobuf:"fixed64,92,opt,name=suspension_id,json=suspensionId,proto3" json:"suspension_id,omitempty"`
+	// Asks for the node's calendar time.
+	WithTime      bool `protobuf:"varint,250,opt,name=with_time,json=withTime,proto3" json:"with_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +276,13 @@ func (x *Request) GetSuspensionId() uint64 {
 		return x.SuspensionId
 	}
 	return 0
+}
+
+func (x *Request) GetWithTime() bool {
+	if x != nil {
+		return x.WithTime
+	}
+	return false
 }
 
 // StartCheck asks a node to start the only stage of pipeline, once for each id.
@@ -471,10 +480,11 @@ type Report struct {
 	HealthyLagsMs []uint64    `protobuf:"varint,50,rep,packed,name=healthy_lags_ms,json=healthyLagsMs,proto3" json:"healthy_lags_ms,omitempty"`
 	Spools        []*v1.Spool `protobuf:"bytes,60,rep,name=spools,proto3" json:"spools,omitempty"`
 	// The tasks of per-node stages, selected like the others.
-	NodeTasks     []*v1.NodeTaskStatus `protobuf:"bytes,220,rep,name=node_tasks,json=nodeTasks,proto3" json:"node_tasks,omitempty"`
-	ReplicaSets   []*ReplicaSet        `protobuf:"bytes,90,rep,name=replica_sets,json=replicaSets,proto3" json:"replica_sets,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NodeTasks       []*v1.NodeTaskStatus `protobuf:"bytes,220,rep,name=node_tasks,json=nodeTasks,proto3" json:"node_tasks,omitempty"`
+	ReplicaSets     []*ReplicaSet        `protobuf:"bytes,90,rep,name=replica_sets,json=replicaSets,proto3" json:"replica_sets,omitempty"`
+	UnixNanoseconds int64                `protobuf:"fixed64,250,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -626,6 +636,13 @@ func (x *Report) GetReplicaSets() []*ReplicaSet {
 	return nil
 }
 
+func (x *Report) GetUnixNanoseconds() int64 {
+	if x != nil {
+		return x.UnixNanoseconds
+	}
+	return 0
+}
+
 // ReplicaSet names the last replicas in the manifest with the version (ballot, counter).
 type ReplicaSet struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -710,17 +727,18 @@ type TaskStatus struct {
 	OutputCount       uint64             `protobuf:"varint,8,opt,name=output_count,json=outputCount,proto3" json:"output_count,omitempty"`
 	BacklogCount      uint64             `protobuf:"varint,9,opt,name=backlog_count,json=backlogCount,proto3" json:"backlog_count,omitempty"`
 	// Absent before protocol version 4.
-	TimerCount        *uint64        `protobuf:"varint,161,opt,name=timer_count,json=timerCount,proto3,oneof" json:"timer_count,omitempty"`
-	ExpiredCount      uint64         `protobuf:"varint,250,opt,name=expired_count,json=expiredCount,proto3" json:"expired_count,omitempty"`
-	RetainedBytes     int64          `protobuf:"varint,10,opt,name=retained_bytes,json=retainedBytes,proto3" json:"retained_bytes,omitempty"`
-	HasCounts         bool           `protobuf:"varint,11,opt,name=has_counts,json=hasCounts,proto3" json:"has_counts,omitempty"`
-	RecoveryMs        uint64         `protobuf:"varint,12,opt,name=recovery_ms,json=recoveryMs,proto3" json:"recovery_ms,omitempty"`
-	StatelessRevision uint64         `protobuf:"varint,13,opt,name=stateless_revision,json=statelessRevision,proto3" json:"stateless_revision,omitempty"`
-	KeyedRevision     uint64         `protobuf:"varint,60,opt,name=keyed_revision,json=keyedRevision,proto3" json:"keyed_revision,omitempty"`
-	StatefulRevision  uint64         `protobuf:"varint,61,opt,name=stateful_revision,json=statefulRevision,proto3" json:"stateful_revision,omitempty"`
-	Health            *v1.Health     `protobuf:"bytes,50,opt,name=health,proto3" json:"health,omitempty"`
-	Consumers         []*v1.Consumer `protobuf:"bytes,51,rep,name=consumers,proto3" json:"consumers,omitempty"`
-	DetectionMs       uint64         `protobuf:"varint,52,opt,name=detection_ms,json=detectionMs,proto3" json:"detection_ms,omitempty"`
+	TimerCount        *uint64             `protobuf:"varint,161,opt,name=timer_count,json=timerCount,proto3,oneof" json:"timer_count,omitempty"`
+	ExpiredCount      uint64              `protobuf:"varint,250,opt,name=expired_count,json=expiredCount,proto3" json:"expired_count,omitempty"`
+	Watermark         *v1.WatermarkStatus `protobuf:"bytes,251,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	RetainedBytes     int64               `protobuf:"varint,10,opt,name=retained_bytes,json=retainedBytes,proto3" json:"retained_bytes,omitempty"`
+	HasCounts         bool                `protobuf:"varint,11,opt,name=has_counts,json=hasCounts,proto3" json:"has_counts,omitempty"`
+	RecoveryMs        uint64              `protobuf:"varint,12,opt,name=recovery_ms,json=recoveryMs,proto3" json:"recovery_ms,omitempty"`
+	StatelessRevision uint64              `protobuf:"varint,13,opt,name=stateless_revision,json=statelessRevision,proto3" json:"stateless_revision,omitempty"`
+	KeyedRevision     uint64              `protobuf:"varint,60,opt,name=keyed_revision,json=keyedRevision,proto3" json:"keyed_revision,omitempty"`
+	StatefulRevision  uint64              `protobuf:"varint,61,opt,name=stateful_revision,json=statefulRevision,proto3" json:"stateful_revision,omitempty"`
+	Health            *v1.Health          `protobuf:"bytes,50,opt,name=health,proto3" json:"health,omitempty"`
+	Consumers         []*v1.Consumer      `protobuf:"bytes,51,rep,name=consumers,proto3" json:"consumers,omitempty"`
+	DetectionMs       uint64              `protobuf:"varint,52,opt,name=detection_ms,json=detectionMs,proto3" json:"detection_ms,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -839,6 +857,13 @@ func (x *TaskStatus) GetExpiredCount() uint64 {
 	return 0
 }
 
+func (x *TaskStatus) GetWatermark() *v1.WatermarkStatus {
+	if x != nil {
+		return x.Watermark
+	}
+	return nil
+}
+
 func (x *TaskStatus) GetRetainedBytes() int64 {
 	if x != nil {
 		return x.RetainedBytes
@@ -906,13 +931,13 @@ var File_furrow_query_v1_query_proto protoreflect.FileDescriptor
 
 const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfurrow/query/v1/query.proto\x12\x0ffurrow.query.v1\x1a%furrow/taskstatus/v1/taskstatus.proto\x1a\x1afurrow/v1/health_api.proto\x1a\x1cfurrow/v1/per_node_api.proto\x1a\x19furrow/v1/spool_api.proto\x1a\x18furrow/v1/pipeline.proto\x1a\x1cfurrow/v1/task_log_api.proto\"\x9a\x01\n" +
+	"\x1bfurrow/query/v1/query.proto\x12\x0ffurrow.query.v1\x1a%furrow/taskstatus/v1/taskstatus.proto\x1a\x1afurrow/v1/event_time.proto\x1a\x1afurrow/v1/health_api.proto\x1a\x1cfurrow/v1/per_node_api.proto\x1a\x19furrow/v1/spool_api.proto\x1a\x18furrow/v1/pipeline.proto\x1a\x1cfurrow/v1/task_log_api.proto\"\x9a\x01\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x124\n" +
 	"\arequest\x18\x02 \x01(\v2\x18.furrow.query.v1.RequestH\x00R\arequest\x121\n" +
 	"\x06report\x18\x03 \x01(\v2\x17.furrow.query.v1.ReportH\x00R\x06reportB\x06\n" +
-	"\x04body\"\xd9\x04\n" +
+	"\x04body\"\xf7\x04\n" +
 	"\aRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\x04R\bpipeline\x12'\n" +
 	"\x0funhealthy_tasks\x18\x02 \x01(\bR\x0eunhealthyTasks\x12#\n" +
@@ -930,7 +955,8 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"withSpools\x12%\n" +
 	"\x0emanifest_tasks\x18Z \x03(\x06R\rmanifestTasks\x12-\n" +
 	"\x12suspended_pipeline\x18[ \x01(\x04R\x11suspendedPipeline\x12#\n" +
-	"\rsuspension_id\x18\\ \x01(\x06R\fsuspensionIdB\v\n" +
+	"\rsuspension_id\x18\\ \x01(\x06R\fsuspensionId\x12\x1c\n" +
+	"\twith_time\x18\xfa\x01 \x01(\bR\bwithTimeB\v\n" +
 	"\t_log_taskB\x0f\n" +
 	"\r_standby_task\"Q\n" +
 	"\n" +
@@ -944,7 +970,7 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"isStateful\"V\n" +
 	"\x0fDelegatedReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12/\n" +
-	"\x06report\x18\x02 \x01(\v2\x17.furrow.query.v1.ReportR\x06report\"\xee\x06\n" +
+	"\x06report\x18\x02 \x01(\v2\x17.furrow.query.v1.ReportR\x06report\"\x9a\a\n" +
 	"\x06Report\x12&\n" +
 	"\x0fdisk_used_bytes\x18\x01 \x01(\x03R\rdiskUsedBytes\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x02 \x01(\x03R\x11diskCapacityBytes\x121\n" +
@@ -963,13 +989,14 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\x06spools\x18< \x03(\v2\x10.furrow.v1.SpoolR\x06spools\x129\n" +
 	"\n" +
 	"node_tasks\x18\xdc\x01 \x03(\v2\x19.furrow.v1.NodeTaskStatusR\tnodeTasks\x12>\n" +
-	"\freplica_sets\x18Z \x03(\v2\x1b.furrow.query.v1.ReplicaSetR\vreplicaSets\"n\n" +
+	"\freplica_sets\x18Z \x03(\v2\x1b.furrow.query.v1.ReplicaSetR\vreplicaSets\x12*\n" +
+	"\x10unix_nanoseconds\x18\xfa\x01 \x01(\x10R\x0funixNanoseconds\"n\n" +
 	"\n" +
 	"ReplicaSet\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x16\n" +
 	"\x06ballot\x18\x02 \x01(\x04R\x06ballot\x12\x18\n" +
 	"\acounter\x18\x03 \x01(\x04R\acounter\x12\x1a\n" +
-	"\breplicas\x18\x04 \x03(\tR\breplicas\"\x95\x06\n" +
+	"\breplicas\x18\x04 \x03(\tR\breplicas\"\xd0\x06\n" +
 	"\n" +
 	"TaskStatus\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
@@ -985,7 +1012,8 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\rbacklog_count\x18\t \x01(\x04R\fbacklogCount\x12%\n" +
 	"\vtimer_count\x18\xa1\x01 \x01(\x04H\x00R\n" +
 	"timerCount\x88\x01\x01\x12$\n" +
-	"\rexpired_count\x18\xfa\x01 \x01(\x04R\fexpiredCount\x12%\n" +
+	"\rexpired_count\x18\xfa\x01 \x01(\x04R\fexpiredCount\x129\n" +
+	"\twatermark\x18\xfb\x01 \x01(\v2\x1a.furrow.v1.WatermarkStatusR\twatermark\x12%\n" +
 	"\x0eretained_bytes\x18\n" +
 	" \x01(\x03R\rretainedBytes\x12\x1d\n" +
 	"\n" +
@@ -1014,22 +1042,23 @@ func file_furrow_query_v1_query_proto_rawDescGZIP() []byte {
 
 var file_furrow_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_furrow_query_v1_query_proto_goTypes = []any{
-	(*Envelope)(nil),          // 0: furrow.query.v1.Envelope
-	(*Request)(nil),           // 1: furrow.query.v1.Request
-	(*StartCheck)(nil),        // 2: furrow.query.v1.StartCheck
-	(*StartOutcome)(nil),      // 3: furrow.query.v1.StartOutcome
-	(*DelegatedReport)(nil),   // 4: furrow.query.v1.DelegatedReport
-	(*Report)(nil),            // 5: furrow.query.v1.Report
-	(*ReplicaSet)(nil),        // 6: furrow.query.v1.ReplicaSet
-	(*TaskStatus)(nil),        // 7: furrow.query.v1.TaskStatus
-	(*v1.TaskLogCursor)(nil),  // 8: furrow.v1.TaskLogCursor
-	(*v1.PipelineSpec)(nil),   // 9: furrow.v1.PipelineSpec
-	(*v1.TaskLogs)(nil),       // 10: furrow.v1.TaskLogs
-	(*v1.Spool)(nil),          // 11: furrow.v1.Spool
-	(*v1.NodeTaskStatus)(nil), // 12: furrow.v1.NodeTaskStatus
-	(taskstatuspb.Cause)(0),   // 13: furrow.taskstatus.v1.Cause
-	(*v1.Health)(nil),         // 14: furrow.v1.Health
-	(*v1.Consumer)(nil),       // 15: furrow.v1.Consumer
+	(*Envelope)(nil),           // 0: furrow.query.v1.Envelope
+	(*Request)(nil),            // 1: furrow.query.v1.Request
+	(*StartCheck)(nil),         // 2: furrow.query.v1.StartCheck
+	(*StartOutcome)(nil),       // 3: furrow.query.v1.StartOutcome
+	(*DelegatedReport)(nil),    // 4: furrow.query.v1.DelegatedReport
+	(*Report)(nil),             // 5: furrow.query.v1.Report
+	(*ReplicaSet)(nil),         // 6: furrow.query.v1.ReplicaSet
+	(*TaskStatus)(nil),         // 7: furrow.query.v1.TaskStatus
+	(*v1.TaskLogCursor)(nil),   // 8: furrow.v1.TaskLogCursor
+	(*v1.PipelineSpec)(nil),    // 9: furrow.v1.PipelineSpec
+	(*v1.TaskLogs)(nil),        // 10: furrow.v1.TaskLogs
+	(*v1.Spool)(nil),           // 11: furrow.v1.Spool
+	(*v1.NodeTaskStatus)(nil),  // 12: furrow.v1.NodeTaskStatus
+	(taskstatuspb.Cause)(0),    // 13: furrow.taskstatus.v1.Cause
+	(*v1.WatermarkStatus)(nil), // 14: furrow.v1.WatermarkStatus
+	(*v1.Health)(nil),          // 15: furrow.v1.Health
+	(*v1.Consumer)(nil),        // 16: furrow.v1.Consumer
 }
 var file_furrow_query_v1_query_proto_depIdxs = []int32{
 	1,  // 0: furrow.query.v1.Envelope.request:type_name -> furrow.query.v1.Request
@@ -1046,13 +1075,14 @@ var file_furrow_query_v1_query_proto_depIdxs = []int32{
 	12, // 11: furrow.query.v1.Report.node_tasks:type_name -> furrow.v1.NodeTaskStatus
 	6,  // 12: furrow.query.v1.Report.replica_sets:type_name -> furrow.query.v1.ReplicaSet
 	13, // 13: furrow.query.v1.TaskStatus.cause:type_name -> furrow.taskstatus.v1.Cause
-	14, // 14: furrow.query.v1.TaskStatus.health:type_name -> furrow.v1.Health
-	15, // 15: furrow.query.v1.TaskStatus.consumers:type_name -> furrow.v1.Consumer
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	14, // 14: furrow.query.v1.TaskStatus.watermark:type_name -> furrow.v1.WatermarkStatus
+	15, // 15: furrow.query.v1.TaskStatus.health:type_name -> furrow.v1.Health
+	16, // 16: furrow.query.v1.TaskStatus.consumers:type_name -> furrow.v1.Consumer
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_furrow_query_v1_query_proto_init() }
