@@ -29,9 +29,10 @@ const (
 	MaxStepEffects = 100_000
 	// MaxStepDeliveries is the largest number of outputs of one step, counting each once for every stage that receives it.
 	MaxStepDeliveries = 1_000_000
-	// MaxWindowMessages and MaxWindowBytes bound one Window. Its payloads may have MaxEntryBytes each, as may those of a join.
+	// MaxWindowMessages is the most messages of one Window. Their payloads may have MaxEntryBytes each, as may those of a join.
 	MaxWindowMessages = 1_000_000
-	MaxWindowBytes    = 128 << 20
+	// MaxWindowBytes is their largest total size.
+	MaxWindowBytes = 128 << 20
 	// MaxSnapshotBytes is the largest snapshot of a task.
 	MaxSnapshotBytes = 1 << 30
 )

@@ -45,7 +45,8 @@ func TestEventTimeAndHeadersPassEachInterface(t *testing.T) {
 
 	c.signalNodes(syscall.SIGKILL, c.waitUntilHealthy("survey")[0].Node) // The replay needs the first event time.
 	python := exec.CommandContext(t.Context(), "python3", "-c", metadataClientProgram)
-	python.Env = append(c.newCommand(t.Context()).Env, "PYTHONPATH=../../sdk/python", "PYTHONUTF8=1")
+	python.Env = c.newCommand(t.Context()).Env
+	python.Env = append(python.Env, "PYTHONPATH=../../sdk/python", "PYTHONUTF8=1")
 	output, err := python.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.Equal(t, "1970-01-01T00:00:01.500000+00:00 {'é': 'ü'}\n1970-01-01T01:00:01.500000+00:00 {'count': '1'}\n", string(output))

@@ -1,4 +1,4 @@
-"""Joins the detection of each frame with its position, whichever arrives first. The key names the vehicle."""
+"""Adds to the detection of each frame the position that its vehicle had. A frame without a recent position has none."""
 
 import json
 import math
@@ -6,20 +6,16 @@ import math
 import furrow
 
 
-@furrow.keyed(object)
-def join_frame(context: furrow.Context, frames: furrow.KeyedState[object], message: furrow.Message) -> None:
-    fields = json.loads(message.payload)
-    name = fields["frame"]
-    if message.stage == "positions":
-        fields = {"east_m": float(fields["east_m"]), "north_m": float(fields["north_m"])}
-        if not all(map(math.isfinite, fields.values())):
-            raise ValueError(f"the position {fields} is not finite")
-    row = frames.pop(name, {}) | fields
-    if "east_m" in row and "plant_count" in row:
-        context.emit("field", json.dumps(row))
-    else:
-        frames[name] = row
+@furrow.stateless
+def locate_frame(context: furrow.Context, message: furrow.Message) -> None:
+    row = json.loads(message.payload)
+    if message.match:
+        position = json.loads(message.match.payload)
+        row["east_m"], row["north_m"] = float(position["east_m"]), float(position["north_m"])
+        if not math.isfinite(row["east_m"] + row["north_m"]):
+            raise ValueError(f"the position {position} is not finite")
+    context.emit("field", json.dumps(row))
 
 
 if __name__ == "__main__":
-    join_frame.run()
+    locate_frame.run()

@@ -38,7 +38,7 @@ def detect_plants(context: furrow.Context, message: furrow.Message) -> None:
         "yield_g": round(MODEL["grams_per_square_meter"] * canopy_square_meters),
         "error": tile.get("error"),
     }
-    # The vehicle's positions have this topic as their key, so both reach the same keyed state.
+    # The vehicle's positions have this topic as their key, and the join matches within a key.
     context.emit(f"fleet/{context.node}/position", json.dumps(detection))
 
 

@@ -78,7 +78,7 @@ func TestIndexMatchesAMap(t *testing.T) {
 				require.Equal(t, previous, actual.swapLocation(encodeID(keys[keyIndex], name), value))
 			}
 			for keyIndex, key := range keys {
-				require.Equal(t, slices.Sorted(maps.Keys(expected[keyIndex])), actual.listSuffixes(encodeID(key, "")))
+				require.Equal(t, slices.Sorted(maps.Keys(expected[keyIndex])), (&Directory{index: *actual}).ListNames(key))
 			}
 			disk.syncWrites()
 		}
@@ -108,7 +108,7 @@ func TestDirectoryLeavesAFullDiskToTheLogs(t *testing.T) {
 	filled := &disk.NewDirectory().index
 	fillIndex(filled, 20_000)
 	require.Less(t, disk.store.Usage().LiveBytes, disk.host.DiskCapacity)
-	require.Len(t, filled.listSuffixes(encodeID("key-39", "")), 500)
+	require.Len(t, (&Directory{index: *filled}).ListNames("key-39"), 500)
 }
 
 func TestLostPageIsReportedByAReadOrByTheScrub(t *testing.T) {
