@@ -1,5 +1,6 @@
 """The inputs and the effects of one step."""
 
+import copyreg
 import pickle
 import random
 import threading
@@ -54,6 +55,11 @@ class Message(NamedTuple):
     headers: Mapping[str, str] = NO_HEADERS
     window: "Window | None" = None
     match: "Message | None" = None
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A state that holds a message without the later fields keeps the checksum that earlier releases logged."""
+        fields = self[:5] if self[5:] == (None, NO_HEADERS, None, None) else self
+        return cast(Any, copyreg).__newobj__, (Message, *fields)
 
 
 class Window(NamedTuple):

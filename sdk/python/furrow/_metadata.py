@@ -1,7 +1,8 @@
 """The event time and the headers of a message."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from datetime import datetime, timedelta, timezone
+from typing import NoReturn
 
 _UNIX_EPOCH = datetime.fromtimestamp(0, timezone.utc)
 _MICROSECOND = timedelta(microseconds=1)
@@ -14,23 +15,16 @@ EventTime = datetime | float
 """A datetime with a time zone, or seconds since 1970 as time.time returns them."""
 
 
-class _NoHeaders(Mapping[str, str]):
-    """Unlike an empty dict, it keeps a message hashable. Unlike a MappingProxyType, it can be pickled."""
+class _NoHeaders(dict[str, str]):
+    """The empty dict that all messages without headers share. It keeps them hashable."""
 
-    def __getitem__(self, name: str) -> str:
-        raise KeyError(name)
+    def _refuse_change(self, *_: object, **__: object) -> NoReturn:
+        raise TypeError("the headers of a message cannot be modified; copy them first")
 
-    def __iter__(self) -> Iterator[str]:
-        return iter(())
+    __setitem__ = __ior__ = setdefault = update = _refuse_change
 
-    def __len__(self) -> int:
+    def __hash__(self) -> int:  # type: ignore[override]
         return 0
-
-    def __hash__(self) -> int:
-        return 0
-
-    def __repr__(self) -> str:
-        return "{}"
 
     def __reduce__(self) -> str:
         return "NO_HEADERS"
