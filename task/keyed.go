@@ -8,6 +8,7 @@ import (
 	"io"
 	"iter"
 	"reflect"
+	"time"
 )
 
 // MaxEntryBytes is the largest value of an entry of keyed state. Its name is limited to MaxKeyBytes.
@@ -24,6 +25,14 @@ type Entries interface {
 	Delete(name string)
 	// All yields the entries in the order of their names. The loop may modify them.
 	All() iter.Seq2[string, []byte]
+	// Range is like All for the names from start, and below end unless that is "". It reads only as far as the loop
+	// continues, and may yield an entry that the loop has added.
+	Range(start, end string) iter.Seq2[string, []byte]
+	// SetExpiry deletes an entry after delay, as a timer would. The expiry lasts while the entry changes, until it is set
+	// again or canceled, or a step leaves the entry deleted.
+	SetExpiry(name string, delay time.Duration)
+	// CancelExpiry keeps an entry without a limit.
+	CancelExpiry(name string)
 }
 
 // KeyedFunc is a task that keeps all its state in Entries. It recovers without replay, so it need not be

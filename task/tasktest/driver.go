@@ -76,7 +76,11 @@ func (d *Driver) AdvanceTime(duration time.Duration) (outputs []Output, err erro
 		}
 		d.now = d.deadlines[id]
 		delete(d.deadlines, id)
-		outputs, err = d.runStep(task.Message{Key: id.key, Timer: id.name}, outputs)
+		if result, isExpiry := executor.FindExpiryResult(id.name); isExpiry {
+			d.entries.ApplyWrites(id.key, result.Writes...)
+		} else {
+			outputs, err = d.runStep(task.Message{Key: id.key, Timer: id.name}, outputs)
+		}
 	}
 	d.now = end
 	return outputs, err
@@ -140,6 +144,7 @@ func (d *Driver) runStep(message task.Message, outputs []Output) ([]Output, erro
 			outputs = append(outputs, executor.InheritMetadata(output, message))
 		}
 		d.entries.ApplyWrites(message.Key, result.Writes...)
+		result.CancelExpiries(func(string) bool { return true })
 		for _, timer := range result.Timers {
 			id := timerID{name: timer.Name}
 			if d.isKeyed {

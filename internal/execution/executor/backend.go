@@ -100,7 +100,11 @@ func checkResult(step Step, result Result) error {
 	for _, timer := range result.Timers {
 		isReserved := timer.Name == task.StartTimer ||
 			step.Store == nil && (strings.HasPrefix(timer.Name, ident.KeyedTimerPrefix) || strings.HasPrefix(timer.Name, ident.DuplicateTimerPrefix))
-		if timer.Name == "" || isReserved || len(timer.Name) > task.MaxKeyBytes {
+		name, isExpiry := strings.CutPrefix(timer.Name, ident.ExpiryTimerPrefix)
+		if isExpiry && step.HasProtocol3Limits {
+			return errors.New("the expiry of an entry needs protocol version 4 on every node")
+		}
+		if timer.Name == "" || isReserved || len(name) > task.MaxKeyBytes {
 			return fmt.Errorf("timer name %.80q is empty, reserved or longer than %d bytes", timer.Name, task.MaxKeyBytes)
 		}
 	}

@@ -2,9 +2,13 @@ package executor
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 	"maps"
 	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/model/ident"
 )
 
 // EntryID names an entry of keyed state.
@@ -16,12 +20,22 @@ type EntryWrite struct {
 	Value []byte
 }
 
+// NameRange selects the names from Start, and below End unless that is "".
+type NameRange struct{ Start, End string }
+
+// Contains reports whether r selects name.
+func (r NameRange) Contains(name string) bool {
+	return name >= r.Start && (r.End == "" || name < r.End)
+}
+
 // EntryReader reads keyed state with blocking calls.
 type EntryReader interface {
 	// ReadValues returns the values of a prefix of ids, and at least one. That of a missing entry is nil.
 	ReadValues(ids []EntryID) ([][]byte, error)
 	// ListNames returns the sorted names of the entries under key.
 	ListNames(key string) ([]string, error)
+	// ListRange returns the first of those in a range, possibly none, and the Start of the rest, or "" if there is none.
+	ListRange(key string, names NameRange) (page []string, nextStart string, err error)
 }
 
 // EntryOverlay is an EntryReader that adds writes in memory to another one. The zero value is an empty state.
@@ -66,12 +80,30 @@ func (o *EntryOverlay) ListNames(key string) (names []string, err error) {
 			return nil, err
 		}
 	}
-	names = slices.AppendSeq(names, maps.Keys(o.values[key]))
+	return o.mergeNames(key, names, NameRange{}), nil
+}
+
+// ListRange implements EntryReader.
+func (o *EntryOverlay) ListRange(key string, names NameRange) (page []string, nextStart string, err error) {
+	if o.base != nil {
+		page, nextStart, err = o.base.ListRange(key, names)
+	}
+	names.End = cmp.Or(nextStart, names.End)
+	return o.mergeNames(key, page, names), nextStart, err
+}
+
+// mergeNames applies the writes within covered to the names that base has there.
+func (o *EntryOverlay) mergeNames(key string, names []string, covered NameRange) []string {
+	for name := range o.values[key] {
+		if covered.Contains(name) {
+			names = append(names, name)
+		}
+	}
 	slices.Sort(names)
 	return slices.DeleteFunc(slices.Compact(names), func(name string) bool {
 		value, isWritten := o.values[key][name]
 		return isWritten && value == nil
-	}), nil
+	})
 }
 
 // stepEntries implements task.Entries for one step.
@@ -86,10 +118,7 @@ func newStepEntries(ctx *stepContext) *stepEntries {
 }
 
 func (e *stepEntries) Get(name string) ([]byte, bool) {
-	e.ctx.mutex.Lock()
-	defer e.ctx.mutex.Unlock()
-	values, err := e.overlay.ReadValues([]EntryID{{Key: e.key, Name: name}})
-	e.abortOnError(err)
+	values := e.readStored([]EntryID{{Key: e.key, Name: name}})
 	return bytes.Clone(values[0]), values[0] != nil
 }
 
@@ -122,6 +151,60 @@ func (e *stepEntries) All() iter.Seq2[string, []byte] {
 		}
 	}
 }
+
+func (e *stepEntries) Range(start, end string) iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		for rest := (NameRange{start, end}); ; {
+			ids, nextStart := e.listRange(rest)
+			for len(ids) > 0 {
+				stored := e.readStored(ids)
+				for index, id := range ids[:len(stored)] {
+					if value := e.selectValue(id.Name, stored[index]); value != nil && !yield(id.Name, bytes.Clone(value)) {
+						return
+					}
+				}
+				ids = ids[len(stored):]
+			}
+			if rest.Start = nextStart; nextStart == "" {
+				return
+			}
+		}
+	}
+}
+
+func (e *stepEntries) listRange(names NameRange) (ids []EntryID, nextStart string) {
+	e.ctx.mutex.Lock()
+	defer e.ctx.mutex.Unlock()
+	page, nextStart, err := e.overlay.ListRange(e.key, names)
+	e.abortOnError(err)
+	for _, name := range page {
+		ids = append(ids, EntryID{Key: e.key, Name: name})
+	}
+	return ids, nextStart
+}
+
+func (e *stepEntries) readStored(ids []EntryID) [][]byte {
+	e.ctx.mutex.Lock()
+	defer e.ctx.mutex.Unlock()
+	values, err := e.overlay.ReadValues(ids)
+	e.abortOnError(err)
+	return values
+}
+
+// selectValue returns stored, unless the step has written the entry since that was read.
+func (e *stepEntries) selectValue(name string, stored []byte) []byte {
+	e.ctx.mutex.Lock()
+	defer e.ctx.mutex.Unlock()
+	if value, isWritten := e.overlay.values[e.key][name]; isWritten {
+		return value
+	}
+	return stored
+}
+
+func (e *stepEntries) SetExpiry(name string, delay time.Duration) {
+	e.ctx.SetTimer(ident.ExpiryTimerPrefix+name, delay)
+}
+func (e *stepEntries) CancelExpiry(name string) { e.ctx.CancelTimer(ident.ExpiryTimerPrefix + name) }
 
 // abortOnError keeps the handler from taking an unreadable entry for a missing one. The step fails even if it recovers.
 func (e *stepEntries) abortOnError(err error) {

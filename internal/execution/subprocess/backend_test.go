@@ -31,6 +31,8 @@ func TestMain(m *testing.M) {
 		fmt.Println(Serve(task.Stateful(executeCommand)))
 	case "keyed":
 		fmt.Println(Serve(task.KeyedEntries(flushEntries)))
+	case "ranges":
+		fmt.Println(Serve(task.KeyedEntries(readRanges)))
 	case "batches":
 		fmt.Println(Serve(newBatchedTask))
 	case "node":

@@ -4,10 +4,12 @@ import (
 	"os"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/internal/execution/executor"
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/task"
 )
 
@@ -76,6 +78,67 @@ func TestPythonReadsTheValuesOfABatchWithOneRequest(t *testing.T) {
 	runBatch()
 	runBatch()
 	require.Equal(t, 2, entries.requestCount)
+}
+
+// readRanges is the Go form of rangeProgram. Each message counts itself, and moves the entries of a range to the name "moved".
+func readRanges(ctx task.Context, entries task.Entries, message task.Message) error {
+	count, _ := entries.Get("")
+	entries.Put("", append(count, 'x'))
+	entries.Put("b2", nil)
+	entries.Delete("b1")
+	for name := range entries.Range("b", string(message.Payload)) {
+		ctx.Emit(name, count)
+		entries.Delete("c")
+	}
+	entries.SetExpiry("b2", time.Second)
+	return nil
+}
+
+const rangeProgram = `
+import furrow
+@furrow.keyed(bytes)
+def read_ranges(context, state, message):
+    count = state.value
+    state.value += b"x"
+    state["b2"] = None
+    state.pop("b1", None)
+    for name, _ in state.range("b", message.payload.decode()):
+        context.emit(name, count)
+        state.pop("c", None)
+    state.set_expiry(1, "b2")
+read_ranges.run()`
+
+// pagedEntries returns one name of a range at a time.
+type pagedEntries struct{ countingEntries }
+
+func (p *pagedEntries) ListRange(key string, names executor.NameRange) (page []string, nextStart string, err error) {
+	if page, _, err = p.EntryOverlay.ListRange(key, names); len(page) > 1 {
+		return page[:1], page[1], err
+	}
+	return page, "", err
+}
+
+func TestRangesAndExpiriesCrossTheProtocol(t *testing.T) {
+	for _, command := range [][]string{{os.Args[0], "ranges"}, {"python3", "-c", rangeProgram}} {
+		b, entries := createBackend(t, command...), &pagedEntries{}
+		_, err := b.Start()
+		require.NoError(t, err)
+		const pickledNone = "N."
+		for _, name := range []string{"a", "b", "b1", "b3", "c", "d"} {
+			entries.ApplyWrites("north", executor.EntryWrite{Name: name, Value: []byte(pickledNone)})
+		}
+		var texts []string
+		steps := []executor.Step{{Message: task.Message{Key: "north"}, Entries: entries}, {Message: task.Message{Key: "north", Payload: []byte("b3")}, Entries: entries}}
+		require.NoError(t, b.Process(steps, func(result executor.Result) error {
+			for _, output := range result.Outputs {
+				texts = append(texts, output.Key+string(output.Payload))
+			}
+			entries.ApplyWrites("north", result.Writes...)
+			require.Equal(t, []executor.TimerChange{{Name: ident.ExpiryTimerPrefix + "b2", Delay: time.Second}}, result.Timers)
+			return nil
+		}))
+		require.Equal(t, []string{"b", "b2", "b3", "d", "bx", "b2x"}, texts, command[0])
+	}
 }
 
 // BenchmarkKeyedProcess measures the protocol and the Python package alone, in full batches.

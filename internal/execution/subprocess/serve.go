@@ -7,10 +7,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 
 	"furrow.example/furrow/internal/execution/executor"
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/model/metadata"
 	"furrow.example/furrow/task"
 )
@@ -50,6 +53,9 @@ type server struct {
 	isKeyed   bool
 	version   int
 	stepCount uint64
+	// steps holds those of the running request that have no result yet. prefetchedValues is indexed by key.
+	steps            []executor.Step
+	prefetchedValues map[string][]byte
 }
 
 func (s *server) handleRequest(frameType byte, size int) error {
@@ -81,6 +87,8 @@ func (s *server) handleRequest(frameType byte, size int) error {
 		for index := range steps {
 			steps[index].Entries = s
 		}
+		s.steps = steps
+		defer func() { s.steps, s.prefetchedValues = nil, nil }()
 		var reply encoder
 		return s.sendRetry(s.backend.Process(steps, func(result executor.Result) error { return s.sendResult(&reply, result) }))
 	case frameCommit:
@@ -107,6 +115,7 @@ func (s *server) handleRequest(frameType byte, size int) error {
 func (s *server) sendResult(reply *encoder, result executor.Result) error {
 	*reply = (*reply)[:0]
 	s.stepCount++
+	s.finishStep(result.Writes)
 	reply.writeUint64(s.stepCount)
 	var flags byte
 	if result.EndsBatch {
@@ -130,6 +139,8 @@ func (s *server) sendResult(reply *encoder, result executor.Result) error {
 		return s.newCallbackVersionError()
 	case flags&flagHasMetadata != 0:
 		return fmt.Errorf("an event time and headers need subprocess protocol %d: upgrade the node", limitVersion)
+	case slices.ContainsFunc(result.Timers, func(change executor.TimerChange) bool { return strings.HasPrefix(change.Name, ident.ExpiryTimerPrefix) }):
+		return fmt.Errorf("the expiry of an entry needs subprocess protocol %d: upgrade the node", limitVersion)
 	}
 	reply.writeResult(result, s.isKeyed, flags&flagHasMetadata != 0)
 	return writeFrame(s.socket, frameResult, *reply)

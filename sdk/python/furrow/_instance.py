@@ -98,10 +98,10 @@ class Instance:
             raise TypeError(f"a handler cannot modify a state of type {type(state).__name__}: use a dict or dataclass")
         return state
 
-    def open_keyed_state(self, key: str, is_start: bool = False) -> KeyedState[Any]:
+    def open_keyed_state(self, key: str, delays_ns: dict[str, int | None], is_start: bool = False) -> KeyedState[Any]:
         if self._definition.create_keyed_value is None:
             raise TypeError("the task is not decorated with furrow.keyed")
-        return KeyedState(self._entries, key, self._definition.create_keyed_value, is_start)
+        return KeyedState(self._entries, key, self._definition.create_keyed_value, delays_ns, is_start)
 
     def _take_batch_result(self, function: BatchFunction, step: Step, later_steps: Iterable[Step]) -> Any:
         if not self.batch_results:
@@ -121,7 +121,9 @@ class Instance:
         if function is not None:  # A replay has other batches, in which a model may compute other results.
             context.batch_result = result if self.is_stateless else context.record(lambda: result)
         is_start = step.message.timer == START_TIMER
-        state = self.open_keyed_state(step.message.key, is_start) if self.is_keyed else self.state
+        state = (
+            self.open_keyed_state(step.message.key, effects.timer_delays_ns, is_start) if self.is_keyed else self.state
+        )
         arguments = (context,) if state is None else (context, state)
         if not is_start:
             run_callback(self._definition.handler, *arguments, step.message)

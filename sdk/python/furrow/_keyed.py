@@ -8,6 +8,7 @@ from typing import Any, Generic, Protocol, TypeVar, cast
 from furrow._checksum import PICKLE_PROTOCOL
 
 VALUE_NAME = ""
+EXPIRY_TIMER_PREFIX = "furrow.key:expiry/"
 _MISSING = object()
 
 Value = TypeVar("Value")
@@ -20,6 +21,12 @@ class EntryReader(Protocol):
 
     def list_names(self, key: str) -> list[str]: ...
 
+    def list_range(self, key: str, start: str, stop: str) -> tuple[list[str], str]:
+        """Return the first names of a range, possibly none, and the start of the rest, or "" if there is none."""
+
+    def read_values(self, key: str, names: list[str]) -> list[bytes | None]:
+        """Return the values of a prefix of names, and at least one."""
+
 
 class KeyedState(MutableMapping[str, Any], Generic[Value]):
     """The state of one key during one step: a value, and a mapping of further entries that is sorted by name.
@@ -28,11 +35,27 @@ class KeyedState(MutableMapping[str, Any], Generic[Value]):
     The threads of a step may share it.
     """
 
-    __slots__ = ("_create_value", "_is_final", "_is_start", "_key", "_lock", "_objects", "_reader", "_stored")
+    __slots__ = (
+        "_create_value",
+        "_delays_ns",
+        "_is_final",
+        "_is_start",
+        "_key",
+        "_lock",
+        "_objects",
+        "_reader",
+        "_stored",
+    )
 
     def __init__(
-        self, reader: EntryReader, key: str, create_value: Callable[[], Value], is_start: bool = False
+        self,
+        reader: EntryReader,
+        key: str,
+        create_value: Callable[[], Value],
+        delays_ns: dict[str, int | None],
+        is_start: bool = False,
     ) -> None:
+        self._delays_ns = delays_ns
         self._reader = reader
         self._key = key
         self._create_value = create_value
@@ -86,6 +109,45 @@ class KeyedState(MutableMapping[str, Any], Generic[Value]):
         with self._lock:
             self._objects.update(dict.fromkeys([VALUE_NAME, *self], _MISSING))
 
+    def range(self, start: str = "", stop: str = "") -> Iterator[tuple[str, Any]]:
+        """Yield the names from start, and below stop unless that is "", with their values and in order.
+
+        It reads only as far as the loop continues. The loop may modify the entries, and may get one that it has added.
+        """
+        while True:
+            with self._lock:
+                objects = self._get_objects()
+                stored_names, next_start = self._reader.list_range(self._key, start, stop)
+                end = next_start or stop
+                own_names = (name for name in objects if name >= start and (not end or name < end))
+                names = sorted({*stored_names, *own_names} - {VALUE_NAME})
+            for index, name in enumerate(names):
+                self._prefetch_values(names, index)
+                if (value := self._load_object(name)) is not _MISSING:
+                    yield name, value
+            if not (start := next_start):
+                return
+
+    def _prefetch_values(self, names: list[str], index: int) -> None:
+        with self._lock:
+            if names[index] not in self._get_objects() and names[index] not in self._stored:
+                self._stored.update(
+                    zip(names[index:], self._reader.read_values(self._key, names[index:]), strict=False)
+                )
+
+    def set_expiry(self, delay_seconds: float, name: str = VALUE_NAME) -> None:
+        """Delete the named entry, or by default the value, after delay_seconds, as a timer would.
+
+        The expiry lasts while the entry changes, until it is set again or canceled, or a step leaves the entry deleted.
+        """
+        self._get_objects()
+        self._delays_ns[EXPIRY_TIMER_PREFIX + name] = max(0, round(delay_seconds * 1e9))
+
+    def cancel_expiry(self, name: str = VALUE_NAME) -> None:
+        """Keep the named entry, or by default the value, without a limit."""
+        self._get_objects()
+        self._delays_ns[EXPIRY_TIMER_PREFIX + name] = None
+
     def _get_objects(self) -> dict[str, Any]:
         if self._is_final:
             raise RuntimeError(f"the state of key {self._key!r} is used after its handler returned")
@@ -94,7 +156,9 @@ class KeyedState(MutableMapping[str, Any], Generic[Value]):
     def _load_object(self, name: str) -> Any:
         with self._lock:
             if name not in self._get_objects():
-                stored = self._stored[name] = self._reader.read_value(self._key, name)
+                if name not in self._stored:
+                    self._stored[name] = self._reader.read_value(self._key, name)
+                stored = self._stored[name]
                 self._objects[name] = _MISSING if stored is None else _decode_entry(name, stored)
             return self._objects[name]
 

@@ -149,6 +149,18 @@ class _Server:
         reply = self._send_request(b"l", encode_string(key))
         return [reply.read_string() for _ in range(reply.read_uint32())]
 
+    def list_range(self, key: str, start: str, stop: str) -> tuple[list[str], str]:
+        reply = self._send_request(b"n", *map(encode_string, (key, start, stop)))
+        *names, next_start = (reply.read_string() for _ in range(reply.read_uint32()))
+        return names, next_start
+
+    def read_values(self, key: str, names: list[str]) -> list[bytes | None]:
+        encoded_key = encode_string(key)
+        reply = self._send_request(
+            b"g", UINT32.pack(len(names)), encoded_key, encoded_key.join(map(encode_string, names))
+        )
+        return [reply.read_entry_value() for _ in range(reply.read_uint32())]
+
     def _run_batch(self, instance: Instance, request: Decoder) -> None:
         timeout_ns, remaining_bytes = request.read_batch_limit() if self._version >= _LIMIT_VERSION else (0, 0)
         deadline_ns = time.monotonic_ns() + timeout_ns

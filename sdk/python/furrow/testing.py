@@ -8,7 +8,7 @@ from typing import Any
 from furrow._callbacks import run_callback
 from furrow._context import START_TIMER, Config, Effects, Message, Output, Step, encode_payload
 from furrow._instance import Instance
-from furrow._keyed import KeyedState
+from furrow._keyed import EXPIRY_TIMER_PREFIX, KeyedState
 from furrow._metadata import NO_HEADERS, EventTime, convert_event_time, copy_headers
 from furrow._task import Task
 
@@ -19,6 +19,12 @@ class _MemoryEntries(dict[str, dict[str, bytes | None]]):
 
     def list_names(self, key: str) -> list[str]:
         return [name for name, value in self.get(key, {}).items() if value is not None]
+
+    def list_range(self, key: str, start: str, stop: str) -> tuple[list[str], str]:
+        return [name for name in self.list_names(key) if name >= start and (not stop or name < stop)], ""
+
+    def read_values(self, key: str, names: list[str]) -> list[bytes | None]:
+        return [self.read_value(key, name) for name in names]
 
 
 class Driver:
@@ -43,7 +49,7 @@ class Driver:
 
     def get_keyed_state(self, key: str) -> KeyedState[Any]:
         """Return a keyed task's state under key. Changes to it are not stored."""
-        return self._instance.open_keyed_state(key)
+        return self._instance.open_keyed_state(key, {})
 
     def process(
         self,
@@ -72,7 +78,10 @@ class Driver:
         while due := [(deadline, timer) for timer, deadline in self._deadlines_ns.items() if deadline <= end_ns]:
             self._time_ns, (key, name) = min(due)
             del self._deadlines_ns[key, name]
-            outputs += self._run_step(Message(key=key, timer=name))
+            if name.startswith(EXPIRY_TIMER_PREFIX):
+                self._entries[key].pop(name.removeprefix(EXPIRY_TIMER_PREFIX), None)
+            else:
+                outputs += self._run_step(Message(key=key, timer=name))
         self._time_ns = end_ns
         return outputs
 
@@ -133,7 +142,8 @@ class Driver:
             self._logged_steps.append((step._replace(is_replay=True, records=effects.records), effects))
         key = message.key if self._instance.is_keyed else ""
         self._entries.setdefault(key, {}).update(effects.writes)
-        for name, delay_ns in effects.timer_delays_ns.items():
+        canceled = {EXPIRY_TIMER_PREFIX + name: None for name, value in effects.writes.items() if value is None}
+        for name, delay_ns in (effects.timer_delays_ns | canceled).items():
             if delay_ns is None:
                 self._deadlines_ns.pop((key, name), None)
             else:

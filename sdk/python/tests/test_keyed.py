@@ -19,7 +19,29 @@ def group(context, state, message):
     context.set_timer("flush", 1)
 
 
+@furrow.keyed(int)
+def expire(context, state, message):
+    command, name = message.payload.decode().split()
+    if command == "delete":
+        del state[name]
+    else:
+        state[name] = command
+    if command == "expiring":
+        state.set_expiry(10, name)
+    elif command == "lasting":
+        state.cancel_expiry(name)
+
+
 class KeyedStateTest(unittest.TestCase):
+    def test_expiry_outlasts_changes_but_no_deletion(self):
+        driver = Driver(expire)
+        for command in ["expiring a", "expiring b", "expiring c", "changed a", "lasting b", "delete c", "changed c"]:
+            driver.process(command)
+        driver.advance_time(9)
+        self.assertEqual(list(driver.get_keyed_state("").range("a", "c")), [("a", "changed"), ("b", "lasting")])
+        self.assertEqual(driver.advance_time(1), [])
+        self.assertEqual(list(driver.get_keyed_state("")), ["b", "c"])
+
     def test_each_key_has_its_own_entries_and_timers(self):
         driver = Driver(group)
         for _ in range(2):

@@ -40,7 +40,7 @@ class OverlapDetector:
 class ThreadTest(unittest.TestCase):
     def test_requests_for_entries_do_not_overlap(self):
         for read_state in lambda state: state["south"], lambda state: state.value, len:
-            state = KeyedState(reader := OverlapDetector(), "key", str)
+            state = KeyedState(reader := OverlapDetector(), "key", str, {})
             with ThreadPoolExecutor() as pool:
                 future = pool.submit(read_state, state)
                 self.assertEqual("north", state["north"])

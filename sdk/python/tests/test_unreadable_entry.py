@@ -19,6 +19,6 @@ class PlotReader:
 
 class UnreadableEntryTest(unittest.TestCase):
     def test_unreadable_entry_is_not_absent(self):
-        state = KeyedState(PlotReader(), "north", int)
+        state = KeyedState(PlotReader(), "north", int, {})
         for method in state.get, state.setdefault, state.pop, state.__contains__:
             self.assertRaisesRegex(pickle.UnpicklingError, "KeyError", method, "plot")

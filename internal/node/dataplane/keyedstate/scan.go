@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"iter"
+
+	"furrow.example/furrow/internal/execution/executor"
 )
 
 // ListNames returns the sorted names of the entries under key.
@@ -12,6 +14,22 @@ func (d *Directory) ListNames(key string) (names []string) {
 		names = append(names, string(name))
 	}
 	return names
+}
+
+// rangePageCount is small, because a loop over a range often ends early.
+const rangePageCount = 128
+
+// ListRange implements executor.EntryStore.
+func (d *Directory) ListRange(key string, names executor.NameRange) (page []string, nextStart string) {
+	for name := range d.ScanNames(key, names.Start) {
+		if !names.Contains(string(name)) {
+			break
+		} else if len(page) == rangePageCount {
+			return page, string(name)
+		}
+		page = append(page, string(name))
+	}
+	return page, ""
 }
 
 // ScanNames yields the names under key that are not below startName, in order. The loop must not change d, or keep a name.

@@ -9,7 +9,6 @@ import (
 	"furrow.example/furrow/internal/base/stablequote"
 	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/model/spec"
-	"furrow.example/furrow/internal/node/dataplane/keyedstate"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 	"furrow.example/furrow/internal/node/dataplane/taskcode"
@@ -181,24 +180,4 @@ func (o *statelessOperator) Run(batch []*Step, limit executor.BatchLimit, done f
 	o.callHandler(o.newCalls(batch, limit), done, func(returned callResults) {
 		done(o.encodeResults(batch, returned, func(*Step, *executor.Step, *executor.Result) {}))
 	})
-}
-
-// keyedOperator runs a handler whose state is in the log. Its steps log their writes, and are never replayed.
-type keyedOperator struct{ codeOperator }
-
-func (*keyedOperator) GetKind() steplogpb.CodeKind { return steplogpb.CodeKind_CODE_KIND_KEYED }
-
-func (o *keyedOperator) Run(batch []*Step, limit executor.BatchLimit, done func(Outcome)) {
-	calls := o.newCalls(batch, limit)
-	for index := range calls {
-		calls[index].Store = o.Keyed
-	}
-	o.callHandler(calls, done, func(returned callResults) { done(o.encodeResults(batch, returned, encodeKeyedEffects)) })
-}
-
-func encodeKeyedEffects(pending *Step, call *executor.Step, result *executor.Result) {
-	pending.Writes = keyedstate.EncodeWrites(call.Message.Key, result.Writes)
-	for index, change := range result.Timers {
-		result.Timers[index].Name = steplog.EncodeTimerName(call.Message.Key, change.Name)
-	}
 }
