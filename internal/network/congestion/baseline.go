@@ -36,11 +36,28 @@ type baseline struct {
 	// jitter is the mean excess over minRTT under light load.
 	jitter time.Duration
 
-	// The period is the current run of rounds with the same load.
-	periodLoad       load
-	periodStart      time.Time
-	periodMinRTT     time.Duration
-	periodRoundCount int
+	// period is the current run of rounds with periodLoad.
+	period     period
+	periodLoad load
+	// smallWindowPeriod is the current run of rounds with loadMinimum or loadNearMinimum, between which random loss alternates.
+	smallWindowPeriod period
+}
+
+// period is a run of consecutive rounds.
+type period struct {
+	startTime  time.Time
+	minRTT     time.Duration
+	roundCount int
+}
+
+func newPeriod(now time.Time, sample time.Duration) period {
+	return period{startTime: now, minRTT: sample, roundCount: 1}
+}
+
+// addRound reports whether the period has lasted for duration.
+func (p *period) addRound(now time.Time, duration time.Duration) bool {
+	p.roundCount++
+	return p.roundCount > minRebaseRoundCount && now.Sub(p.startTime) >= duration
 }
 
 // computeTargetRTT returns the round-trip time with the target queue. A link that keeps packets in order delays a
@@ -52,7 +69,8 @@ func (b *baseline) computeTargetRTT() time.Duration {
 
 func (b *baseline) recordSample(sample time.Duration) {
 	b.assumedQueueDelay = min(b.assumedQueueDelay, max(0, sample-b.minRTT))
-	b.minRTT, b.periodMinRTT = min(b.minRTT, sample), min(b.periodMinRTT, sample)
+	b.minRTT = min(b.minRTT, sample)
+	b.period.minRTT, b.smallWindowPeriod.minRTT = min(b.period.minRTT, sample), min(b.smallWindowPeriod.minRTT, sample)
 }
 
 // finishRound reports whether the path has become much longer. Delay that persists without loadFull belongs to the path.
@@ -60,17 +78,35 @@ func (b *baseline) finishRound(now time.Time, sample time.Duration, roundLoad lo
 	if roundLoad == loadLight {
 		b.jitter += (min(sample-b.minRTT, b.minRTT/2) - b.jitter) / 16
 	}
-	if roundLoad == b.periodLoad && roundLoad != loadFull && b.periodRoundCount > 0 {
-		period := longRebasePeriod
-		if roundLoad == loadMinimum {
-			period = shortRebasePeriod
+	if roundLoad != loadMinimum && roundLoad != loadNearMinimum {
+		b.smallWindowPeriod = period{}
+	} else if b.smallWindowPeriod.roundCount == 0 {
+		b.smallWindowPeriod = newPeriod(now, sample)
+	} else if b.smallWindowPeriod.addRound(now, longRebasePeriod) {
+		finished := b.smallWindowPeriod
+		// Many senders behind one link have small windows too, so a lesser delay is taken for their queue.
+		if b.smallWindowPeriod = (period{}); finished.minRTT > 2*b.minRTT {
+			b.period = period{}
+			return b.replaceMinRTT(finished.minRTT)
 		}
-		if b.periodRoundCount++; b.periodRoundCount <= minRebaseRoundCount || now.Sub(b.periodStart) < period {
+	}
+	if roundLoad == b.periodLoad && roundLoad != loadFull && b.period.roundCount > 0 {
+		duration := longRebasePeriod
+		if roundLoad == loadMinimum {
+			duration = shortRebasePeriod
+		}
+		if !b.period.addRound(now, duration) {
 			return false
 		}
-		isLonger = b.periodMinRTT > 2*b.minRTT
-		b.minRTT, b.assumedQueueDelay = b.periodMinRTT, 0
+		isLonger = b.replaceMinRTT(b.period.minRTT)
 	}
-	b.periodLoad, b.periodStart, b.periodMinRTT, b.periodRoundCount = roundLoad, now, sample, 1
+	b.periodLoad, b.period = roundLoad, newPeriod(now, sample)
+	return isLonger
+}
+
+// replaceMinRTT reports whether the path has become much longer.
+func (b *baseline) replaceMinRTT(minRTT time.Duration) (isLonger bool) {
+	isLonger = minRTT > 2*b.minRTT
+	b.minRTT, b.assumedQueueDelay = minRTT, 0
 	return isLonger
 }

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"furrow.example/furrow/internal/testing/knownbug"
 )
 
 func TestPathForgetsAnUplinkQueueThatWasOnlyJitter(t *testing.T) {
@@ -55,5 +53,5 @@ func TestWindowRecoversFromALongerPathDespiteRandomLoss(t *testing.T) {
 		}
 	}
 	t.Logf("the window has %d bytes, and the least round trip is %v", path.WindowBytes(), path.GetMinRTT())
-	knownbug.ExpectFailure(t, "OTHER-39", path.WindowBytes() >= initialWindow/2)
+	require.GreaterOrEqual(t, path.WindowBytes(), initialWindow/2)
 }

@@ -1,13 +1,17 @@
 package transport
 
 import (
+	"encoding/binary"
 	"maps"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/internal/network/handshake"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -56,5 +60,24 @@ func TestProcessReturnsAfterItsRecordWasDeleted(t *testing.T) {
 			time.Sleep(forgottenRetention + time.Minute)
 			require.Empty(t, a.listPeerNames())
 		}
+	})
+}
+
+func TestOnlySessionsOfNonMembersAreLimited(t *testing.T) {
+	runInVirtualTime(t, cleanLink, func(t *testing.T, cluster *testCluster) {
+		const peerCount = maxNonMemberSessionCount + 3
+		voter := cluster.startNode("voter")
+		voter.call(func() {
+			for index := range 2 * peerCount {
+				added := handshake.Session{PeerName: strconv.Itoa(index)}
+				binary.BigEndian.PutUint64(added.ID[:], uint64(index))
+				if index < peerCount {
+					voter.transport.SetAddress(added.PeerName, "127.0.0.1:1")
+				}
+				assert.NoError(t, voter.transport.AddSession(added))
+			}
+		})
+		time.Sleep(10 * maintenanceInterval)
+		require.Equal(t, peerCount+maxNonMemberSessionCount, voter.Stats().SessionCount)
 	})
 }

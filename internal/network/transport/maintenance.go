@@ -18,8 +18,9 @@ const (
 	contactInterval = 15 * time.Second
 	contactDuration = 5 * time.Minute
 
-	// maxSessionCount bounds the keys that are kept for nodes which have left.
-	maxSessionCount = 4096
+	// maxNonMemberSessionCount bounds the keys that are kept for nodes which have left, or have never joined. A voter needs those
+	// of all members.
+	maxNonMemberSessionCount = 4096
 )
 
 // maintainPeers serves all timeouts that need no precision with one timer.
@@ -29,12 +30,16 @@ func (t *Transport) maintainPeers() {
 	t.orderedPeers = slices.DeleteFunc(t.orderedPeers, func(p *peer) bool { return p.deleteIfExpired(now) })
 	var recentRTTs, minRTTs []time.Duration
 	var leastRecent *peer
+	nonMemberSessionCount := 0
 	for _, p := range t.orderedPeers {
 		p.maintainSession(now)
 		if p.smoothedRTT > 0 && now.Sub(p.lastHeardTime) < 2*maintenanceInterval {
 			recentRTTs, minRTTs = append(recentRTTs, p.smoothedRTT), append(minRTTs, p.path.GetMinRTT())
 		}
-		if len(p.sessions) > 0 && (leastRecent == nil || p.lastHeardTime.Before(leastRecent.lastHeardTime)) {
+		if p.retention == memberRetention || len(p.sessions) == 0 {
+			continue
+		}
+		if nonMemberSessionCount += len(p.sessions); leastRecent == nil || p.lastHeardTime.Before(leastRecent.lastHeardTime) {
 			leastRecent = p
 		}
 	}
@@ -42,7 +47,7 @@ func (t *Transport) maintainPeers() {
 		t.typicalRTT = findMedian(recentRTTs)
 		t.loop.SetRoundTripTime(findMedian(minRTTs)) // A delay of events must not justify itself.
 	}
-	if len(t.sessions) > maxSessionCount {
+	if nonMemberSessionCount > maxNonMemberSessionCount {
 		leastRecent.removeSessions(func(*session) bool { return true })
 	}
 }
