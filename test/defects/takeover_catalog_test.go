@@ -32,8 +32,8 @@ var takeoverCatalog = []defect{
 	{
 		name:     "P4 take an own proposal for the assignment",
 		file:     logDirectory + "/claim.go",
-		original: "\t\t\tl.service.renewer.hastenTakeover(l.claim.expected)\n",
-		mutated:  "\t\t\tl.service.renewer.hastenTakeover(l.claim.expected)\n\t\t\tl.witnesses.confirmAssignment()\n\t\t\tl.scheduleAdvance()\n",
+		original: "\t\tl.service.renewer.hastenTakeover(l.claim.expected)\n",
+		mutated:  "\t\tl.service.renewer.hastenTakeover(l.claim.expected)\n\t\tl.witnesses.confirmAssignment()\n\t\tl.scheduleAdvance()\n",
 		check:    check{logDirectory, "TestUnassignedSuccessorKeepsItsBallotAndItsWitnesses", "unique-ballot"},
 	},
 	{

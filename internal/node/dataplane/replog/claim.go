@@ -180,16 +180,31 @@ func (l *Log) takeOver(observer Observer) {
 }
 
 // requestAssignment follows the first durable manifest of a local takeover. An earlier proposal could end a rival that
-// commits. The voters normally reach the same verdict meanwhile, and assign all tasks of the node in one command.
+// commits. While the previous owner stays failed, the voters reach the same verdict, and assign all of its tasks in one command.
 func (l *Log) requestAssignment() {
 	if l.claim == nil || !l.claim.isLocal || l.witnesses.isAssigned {
 		return
 	}
 	l.env.Clock.AfterFunc(successionDelay, func() {
-		if l.phase == phaseOpen && !l.isFenced && l.claim.isLocal {
-			l.service.renewer.hastenTakeover(l.claim.expected)
+		if l.claim.isLocal && !l.service.renewer.awaitsVoters(l.task, l.claim.previous.Epoch) {
+			l.hastenAssignment()
 		}
 	})
+}
+
+func (l *Log) hastenAssignment() {
+	if l.phase == phaseOpen && !l.isFenced {
+		l.service.renewer.hastenTakeover(l.claim.expected)
+	}
+}
+
+// hastenAssignments precedes the renewals of the named node, which has turned out to be alive.
+func (s *Service) hastenAssignments(name string) {
+	for _, log := range s.listLogs() {
+		if log.claim != nil && log.claim.previous.Owner.Name == name && !log.witnesses.isAssigned {
+			log.hastenAssignment()
+		}
+	}
 }
 
 // withdrawClaims ends the claims that need the failure of the named node.

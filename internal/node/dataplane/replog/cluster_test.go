@@ -37,10 +37,10 @@ type cluster struct {
 	histories []*history
 	// damagedRuns holds the runs whose writes may have been lost. damagedHosts holds the hosts that were damaged since
 	// all logs were last repaired.
-	damagedRuns  map[ident.Member]bool
-	damagedHosts map[string]bool
-	runs         []ident.Member
-	suspects     map[string]bool
+	damagedRuns        map[ident.Member]bool
+	damagedHosts       map[string]bool
+	runs               []ident.Member
+	suspects, verdicts map[string]bool
 	// enablesClaims makes later assignments those of protocol version 2.
 	enablesClaims bool
 }
@@ -82,15 +82,17 @@ func (p *testPolicy) MustReplaceWitnesses(task ident.TaskID, members []ident.Mem
 	return p.witnesses != nil || p.Policy.MustReplaceWitnesses(task, members)
 }
 
-// viewDetector reports exactly the nodes as failed that its view does not show as running, and those of suspects as Suspected.
+// viewDetector reports the nodes of verdicts and those that its view does not show as running as Failed, and those of suspects as Suspected.
 type viewDetector struct {
-	control  *controltest.Service
-	suspects map[string]bool
+	control            *controltest.Service
+	suspects, verdicts map[string]bool
 }
 
 func (d viewDetector) Health(name string) detector.Health {
 	if node, found := d.control.State().Node(name); found && node.Status != controlstate.NodeDown {
-		if d.suspects[name] {
+		if d.verdicts[name] {
+			return detector.Failed
+		} else if d.suspects[name] {
 			return detector.Suspected
 		}
 		return detector.Alive
@@ -122,6 +124,7 @@ func newCluster(t testing.TB, seed uint64, nodeCount, taskCount int) *cluster {
 		damagedRuns:  map[ident.Member]bool{},
 		damagedHosts: map[string]bool{},
 		suspects:     map[string]bool{},
+		verdicts:     map[string]bool{},
 
 		enablesClaims: *startsWithClaims,
 	}
@@ -154,7 +157,7 @@ func (c *cluster) addNode() string {
 	name, zone := fmt.Sprintf("n%d", len(c.Hosts())), fmt.Sprintf("z%d", len(c.Hosts())%4)
 	c.AddHost(name, func(env platform.Env) {
 		control := c.authority.Join(env, controlstate.Node{Zone: zone, Handlers: []string{"identity"}})
-		health := viewDetector{control, c.suspects}
+		health := viewDetector{control, c.suspects, c.verdicts}
 		policy := &testPolicy{Policy: placement.New(env, control, health)}
 		node := &testNode{env: env, control: control, policy: policy, service: New(env, control, health, policy, diskmark.New(env, control.State()))}
 		control.Watch(func(change controlstate.Change) {

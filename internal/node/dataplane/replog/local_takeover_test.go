@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/detector"
 	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
 	"furrow.example/furrow/internal/platform/sim"
 )
@@ -184,4 +185,28 @@ func TestStandbyProposesItsAssignmentIfTheOwnerHasClosedTheRange(t *testing.T) {
 	c.waitUntil(time.Second, "the assignment", func() bool { return h.getRecord().Owner.Name == "n1" && h.findOwner() != nil })
 	h.findOwner().waitUntilCommitted(time.Second)
 	h.findOwner().requireComplete()
+}
+
+func TestSuccessorOfAFailedOwnerWaitsForSlowVoters(t *testing.T) {
+	t.Parallel()
+	c, first, spare := startWithClaims(t)
+	c.Host("n0").Crash()
+	c.verdicts["n0"] = true
+	second := first.history.takeOverLocally("n1", spare)
+	proposalCount := c.authority.ProposalCount
+	c.RunFor(maxRenewalDelay - time.Second)
+	require.Equal(t, proposalCount, c.authority.ProposalCount)
+	first.history.requireStableSuccessor(second)
+}
+
+func TestSuccessorProposesAtOnceWhenTheOwnerTurnsOutToBeAlive(t *testing.T) {
+	t.Parallel()
+	c, first, spare := startWithClaims(t)
+	c.verdicts["n0"] = true
+	second := first.history.takeOverLocally("n1", spare)
+	first.appendEntries(1, 100) // The rejection ends it.
+	c.RunFor(renewalDelay / 2)
+	clear(c.verdicts)
+	c.nodes["n1"].service.handleHealthChange("n0", detector.Alive)
+	first.history.requireStableSuccessor(second)
 }

@@ -6,6 +6,7 @@ import (
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/detector"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -16,15 +17,21 @@ const renewalDelay = 2 * time.Second
 // successionDelay is that wait after a local takeover has become durable. It ends well before the fenced owner's.
 const successionDelay = renewalDelay / 5
 
+// maxRenewalDelay bounds the wait of a successor whose predecessor stays failed. Only the voters then propose anything, in one
+// command for each node, and a command for each task would slow them further.
+const maxRenewalDelay = 5 * renewalDelay
+
 // epochRenewer assigns a task to this node when a takeover has stopped its owner and no assignment has followed. Both
 // the claimant and the fenced owner try, since either may be gone. That affects all tasks of a node at once, typically
 // while consensus is slow, so they share one proposal at a time.
 type epochRenewer struct {
-	env         platform.Env
-	control     Control
-	alarm       *platform.Alarm
-	renewals    []*renewal
-	isProposing bool
+	env      platform.Env
+	control  Control
+	detector Detector
+	alarm    *platform.Alarm
+	renewals []*renewal
+	// proposed holds the operations in flight.
+	proposed *[]controlstate.Operation
 }
 
 // renewal applies while the record of task has epoch.
@@ -37,8 +44,8 @@ type renewal struct {
 	isDue bool
 }
 
-func newEpochRenewer(env platform.Env, control Control) *epochRenewer {
-	r := &epochRenewer{env: env, control: control}
+func newEpochRenewer(env platform.Env, control Control, detector Detector) *epochRenewer {
+	r := &epochRenewer{env: env, control: control, detector: detector}
 	r.alarm = platform.NewAlarm(env.Clock, r.proposeRenewals)
 	return r
 }
@@ -75,14 +82,38 @@ func (r *epochRenewer) findTakeover(expected *controlstate.Task) *renewal {
 
 func (r *epochRenewer) addRenewal(added *renewal) {
 	r.renewals = append(r.renewals, added)
+	r.scheduleRenewal(added, r.env.Clock.Now()+maxRenewalDelay)
+}
+
+func (r *epochRenewer) scheduleRenewal(added *renewal, deadline time.Duration) {
 	r.env.Clock.AfterFunc(renewalDelay, func() {
+		if r.env.Clock.Now() < deadline && r.awaitsVoters(added.task, added.epoch) {
+			r.scheduleRenewal(added, deadline)
+			return
+		}
 		added.isDue = true
 		r.alarm.FireWithin(0)
 	})
 }
 
+// awaitsVoters reports whether the owner of task in epoch counts as failed, and the command that marks it Down is still to come.
+func (r *epochRenewer) awaitsVoters(task ident.TaskID, epoch uint64) bool {
+	state := r.control.State()
+	record, found := state.Task(task)
+	return found && record.Epoch == epoch && state.IsLive(record.Owner) && r.detector.Health(record.Owner.Name) == detector.Failed
+}
+
+// isProposing is false as soon as the proposal has become obsolete. A pushed assignment shows that before the view has the command.
+func (r *epochRenewer) isProposing() bool {
+	return r.proposed != nil && slices.ContainsFunc(*r.proposed, func(operation controlstate.Operation) bool {
+		assign := operation.(controlstate.Assign)
+		record, found := r.control.State().Task(assign.Task)
+		return found && record.Epoch == assign.Epoch
+	})
+}
+
 func (r *epochRenewer) proposeRenewals() {
-	if r.isProposing {
+	if r.isProposing() {
 		return
 	}
 	var operations []controlstate.Operation
@@ -109,14 +140,17 @@ func (r *epochRenewer) proposeRenewals() {
 		return
 	}
 	r.env.Logger.Info("epoch renewal proposed", "task_count", len(operations))
-	r.isProposing = true
+	r.proposed = &operations
 	r.control.Propose(0, operations, proposalTimeout, func(results []error, err error) {
 		for index, result := range results {
 			if result == nil && previousOwners[index] != r.env.Self.Name {
 				r.logTakeover(operations[index].(controlstate.Assign).Task, previousOwners[index])
 			}
 		}
-		if r.isProposing = false; err != nil {
+		if r.proposed == &operations {
+			r.proposed = nil
+		}
+		if err != nil {
 			r.alarm.Reset(renewalDelay)
 		} else {
 			r.alarm.Reset(0)

@@ -32,7 +32,7 @@ func TestFencedTasksShareRenewalProposals(t *testing.T) {
 	stages := []*furrowv1.StageSpec{{Name: "copy", Parallelism: 100}}
 	authority.Apply(controlstate.CreatePipeline{ID: 1, Spec: &furrowv1.PipelineSpec{Name: "survey", Stages: stages}})
 	world.RunFor(time.Second)
-	renewer := newEpochRenewer(host.Env(), &control)
+	renewer := newEpochRenewer(host.Env(), &control, viewDetector{control: control.Control.(*controltest.Service)})
 	authority.HasQuorum = false
 	for _, task := range control.State().TasksOfPipeline(1) {
 		authority.Apply(controlstate.Assign{Task: task.ID, Owner: host.Env().Self})
