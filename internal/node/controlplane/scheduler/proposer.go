@@ -36,13 +36,17 @@ func newProposer(shared *view) *proposer {
 
 // proposeFailover proposes the failure of node together with the new owners and standbys of its tasks. It needs no
 // other proof of a quorum, because a decider reaches a verdict only while it hears one.
-func (p *proposer) proposeFailover(node *controlstate.Node) {
+// isDuplicate means that an earlier plan may have started other successors, which this one must not displace before it commits.
+func (p *proposer) proposeFailover(node *controlstate.Node, isDuplicate bool) {
 	if p.canAct() {
 		failover := p.startPlan()
 		failover.markDown(node)
 		steps := failover.computeSteps()
 		p.proposeSteps(steps)
-		p.sendIntents(steps, true)
+		p.sendIntents(slices.DeleteFunc(slices.Clone(steps), func(planned step) bool {
+			assign, isAssign := planned.operation.(controlstate.Assign)
+			return isDuplicate && isAssign && assign.Owner.Name != planned.task.Standby
+		}), true)
 	}
 }
 

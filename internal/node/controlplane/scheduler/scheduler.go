@@ -147,7 +147,7 @@ func (s *Scheduler) handleVerdict(verdict detector.Verdict) {
 		node, found := s.view.state.Node(name)
 		isCurrent := found && node.JoinCount == verdict.Node.JoinCount && s.view.state.IsLive(verdict.Node.Member)
 		if isCurrent && s.view.detector.Health(name) == detector.Failed {
-			s.proposer.proposeFailover(node)
+			s.proposer.proposeFailover(node, verdict.IsDuplicate)
 		}
 	}
 	settleTime, rank := s.view.getRemainingSettleTime(), 0
