@@ -1,6 +1,7 @@
 package detector
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -82,11 +83,15 @@ func handleProbeRequest(env platform.Env, from ident.Member, request *detectorpb
 	}
 }
 
-// routeEvidence holds the proof that routes have failed: two suspects have answered other nodes before this decider. When a
+// nodesPerIndirectReply raises the proof of failed routes on a flat network. Among thousands of nodes, two stalled ones
+// often answer another node first.
+const nodesPerIndirectReply = 100
+
+// routeEvidence holds the proof that routes have failed: several suspects have answered other nodes before this decider. When a
 // fade ends, the decider's own probes are answered first.
 type routeEvidence struct {
-	lastSuspect string
-	lastReplyAt time.Duration
+	// repliedAt holds the times of those answers within platform.RouteRepairTimeout.
+	repliedAt map[string]time.Duration
 	// doubtedUntil follows the last census that suggested failed routes. Refutations soon remove its suspects.
 	doubtedUntil time.Duration
 	// failedUntil is when the routes should have been repaired.
@@ -95,14 +100,17 @@ type routeEvidence struct {
 
 // recordIndirectReply passes a new proof on to the other voters, which may reach no node that hears their suspects.
 func (d *decider) recordIndirectReply(suspect string, now time.Duration) {
-	e := &d.routes
-	if e.lastSuspect != "" && e.lastSuspect != suspect && now-e.lastReplyAt < platform.RouteRepairTimeout && !e.haveFailed(now) {
+	e, requiredCount := &d.routes, 2
+	if !d.state.HasGeography() {
+		requiredCount += d.state.CountNodes() / nodesPerIndirectReply
+	}
+	maps.DeleteFunc(e.repliedAt, func(_ string, repliedAt time.Duration) bool { return now-repliedAt >= platform.RouteRepairTimeout })
+	if e.repliedAt[suspect] = now; len(e.repliedAt) >= requiredCount && !e.haveFailed(now) {
 		d.env.Logger.Info("routes have failed", "node", suspect)
 		notice := &detectorpb.Envelope{Message: &detectorpb.Envelope_RouteFailure{RouteFailure: &detectorpb.RouteFailure{}}}
 		sendDatagram(d.env, notice, RankVoters(d.state, d.env.Self.Name)...)
 		e.recordFailure(now)
 	}
-	e.lastSuspect, e.lastReplyAt = suspect, now
 }
 
 func (e *routeEvidence) recordFailure(now time.Duration) {
