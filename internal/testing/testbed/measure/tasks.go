@@ -151,8 +151,9 @@ func (t *TaskTable) observeTrace(id checker.EndpointID, node string, trace *hist
 	}
 }
 
+// setOwner takes another owner in the same epoch too: a successor starts with the epoch that it expects, which consensus may give to another node.
 func (t *TaskTable) setOwner(id checker.EndpointID, owner string, epoch uint64) {
-	if previous := t.tasks[id]; epoch > previous.Epoch {
+	if previous := t.tasks[id]; epoch > previous.Epoch || epoch == previous.Epoch && owner != previous.Owner {
 		t.tasks[id].Owner, t.tasks[id].Epoch, t.tasks[id].Status = owner, epoch, history.TaskStatus{}
 		t.onMove(id, previous)
 	}
