@@ -46,7 +46,7 @@ var takeoverCatalog = []defect{
 	{
 		name:     "P3 never renew a fenced owner",
 		file:     logDirectory + "/log.go",
-		original: "\tl.service.renewer.renewIfUnreplaced(l.task, l.assignedEpoch)\n",
+		original: "\tl.service.renewer.renewIfUnreplaced(l.task, l.assignedEpoch, isPassedEarly)\n",
 		mutated:  "",
 		check:    check{logDirectory, "TestFencedOwnerIsAssignedAgainIfItsLocalSuccessorIsLost", "before the renewal"},
 	},

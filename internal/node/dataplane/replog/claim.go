@@ -224,6 +224,13 @@ func (l *Log) withdrawClaim() {
 	}
 }
 
+// isPassedEarly reports whether a fenced Log has lost to a rival that no assignment should follow. That is a claim which has
+// overtaken its first fence, as one does after a short fade, or another claimant in the previous range.
+func (l *Log) isPassedEarly() bool {
+	fence := l.witnesses.rejectingFence
+	return l.ballot < l.assignedEpoch || l.phase == phaseFencing && fence > l.assignedEpoch && fence <= l.assignedEpoch+maxClaimOffset
+}
+
 // repeatRejectedClaim follows reportClaim. Only replicas learn of an owner's bids, and only soon after them, so a first claim may be
 // too low. One repetition corrects that, and two rivals cannot continue to pass each other.
 func (l *Log) repeatRejectedClaim() {

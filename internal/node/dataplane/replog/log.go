@@ -299,13 +299,14 @@ func (l *Log) reportFence() {
 	if !l.isFenced {
 		return
 	}
+	isPassedEarly := l.isPassedEarly()
 	l.Close()
 	if l.isPreparing() {
 		l.reportClaim()
 		l.repeatRejectedClaim()
 		return
 	}
-	l.service.renewer.renewIfUnreplaced(l.task, l.assignedEpoch)
+	l.service.renewer.renewIfUnreplaced(l.task, l.assignedEpoch, isPassedEarly)
 	l.observer.OnFenced()
 }
 

@@ -50,8 +50,17 @@ func newEpochRenewer(env platform.Env, control Control, detector Detector) *epoc
 	return r
 }
 
-func (r *epochRenewer) renewIfUnreplaced(task ident.TaskID, epoch uint64) {
-	r.addRenewal(&renewal{task: task, epoch: epoch})
+// renewIfUnreplaced waits for renewalDelay unless isDue.
+func (r *epochRenewer) renewIfUnreplaced(task ident.TaskID, epoch uint64, isDue bool) {
+	r.addRenewal(&renewal{task: task, epoch: epoch, isDue: isDue})
+	r.handleChange(task)
+}
+
+// handleChange must follow each change of the record of task, which may be the assignment that a due renewal replaces.
+func (r *epochRenewer) handleChange(task ident.TaskID) {
+	if slices.ContainsFunc(r.renewals, func(pending *renewal) bool { return pending.task == task && pending.isDue }) {
+		r.alarm.FireWithin(0)
+	}
 }
 
 func (r *epochRenewer) assignIfUnchanged(epoch uint64, expected *controlstate.Task) {

@@ -36,7 +36,7 @@ func TestFencedTasksShareRenewalProposals(t *testing.T) {
 	authority.HasQuorum = false
 	for _, task := range control.State().TasksOfPipeline(1) {
 		authority.Apply(controlstate.Assign{Task: task.ID, Owner: host.Env().Self})
-		renewer.renewIfUnreplaced(task.ID, 1)
+		renewer.renewIfUnreplaced(task.ID, 1, false)
 		world.RunFor(time.Millisecond)
 	}
 	world.RunFor(10 * time.Second)
@@ -48,4 +48,34 @@ func TestFencedTasksShareRenewalProposals(t *testing.T) {
 	for _, task := range control.State().TasksOwnedBy("n1") {
 		require.EqualValues(t, 2, task.Epoch)
 	}
+}
+
+func TestAssignedOwnerThatAClaimHasOvertakenIsRenewedAtOnce(t *testing.T) {
+	t.Parallel()
+	c, first, spare := startWithClaims(t)
+	h := first.history
+	c.failNodes("n0")
+	c.Host(spare).Pause()
+	h.assign(spare, "n1")
+	c.RunFor(testRound)
+	h.claimOn("n1", "", false)
+	c.RunFor(2 * testRound)
+	c.Host(spare).Resume()
+	c.waitUntil(renewalDelay/2, "the failover", func() bool { return h.findOwner() != nil && h.findOwner().isAdopted })
+	require.True(t, h.owners[len(h.owners)-2].isFenced)
+	h.findOwner().commitEntries(1, 100)
+}
+
+func TestAssignedClaimantThatARivalHasPassedIsRenewedAtOnce(t *testing.T) {
+	t.Parallel()
+	c, first, spare := startWithClaims(t)
+	h := first.history
+	c.failNodes("n0")
+	second := h.takeOverOn("n1", spare)
+	second.commitEntries(1, 100)
+	h.takeOverOn(first.listReplicas()[2], spare).commitEntries(1, 100)
+	h.assign("n1", spare)
+	c.waitUntil(renewalDelay/2, "the renewal", func() bool { return h.findOwner() != nil && h.findOwner() != second && h.findOwner().isAdopted })
+	h.findOwner().commitEntries(1, 100)
+	h.findOwner().requireComplete()
 }
