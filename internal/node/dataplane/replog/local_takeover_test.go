@@ -128,7 +128,7 @@ func TestUnassignedSuccessorKeepsItsBallotAndItsWitnesses(t *testing.T) {
 func TestSuccessorWithoutAReplicaGetsTheLastEntriesWithItsClaim(t *testing.T) {
 	t.Parallel()
 	c, first, successor := startWithClaims(t)
-	first.commitEntries(40, 4<<10)
+	first.commitEntries(40, suffixBytes/24)
 	first.appendEntries(2, 100)
 	c.RunFor(testRoundTrip * 3 / 4)
 	c.failNodes("n0", "n1")

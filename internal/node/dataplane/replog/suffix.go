@@ -13,8 +13,9 @@ import (
 // A successor without a replica needs a round trip each for the end of the log, its uncommitted entries, its last record,
 // and the checkpoint that this names. Its claim therefore asks a replica for the last entries, which needs no fence.
 
-// suffixBytes usually includes the uncommitted entries and, for a task with little state, the last checkpoint.
-const suffixBytes = 96 << 10
+// suffixBytes usually includes the uncommitted entries and, with small messages, the last checkpoint. The adoption waits for the
+// whole reply, so more would delay it beyond the replica's fence.
+const suffixBytes = 24 << 10
 
 // requestSuffix follows the witness fence of a claim.
 func (l *Log) requestSuffix() {
