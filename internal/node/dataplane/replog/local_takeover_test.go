@@ -1,12 +1,15 @@
 package replog
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/detector"
 	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
@@ -187,15 +190,24 @@ func TestStandbyProposesItsAssignmentIfTheOwnerHasClosedTheRange(t *testing.T) {
 	h.findOwner().requireComplete()
 }
 
+// enlargeMembership adds minDeferringClusterSize members that are Down.
+func (c *cluster) enlargeMembership() {
+	for index := range uint64(minDeferringClusterSize) {
+		member := ident.Member{Name: fmt.Sprint("absent", index), Disk: index + 1, Incarnation: 1}
+		join := controlstate.Join{Node: controlstate.Node{Member: member, JoinCount: 1, Status: controlstate.NodeUp}}
+		require.NoError(c.t, errors.Join(c.authority.Apply(join, controlstate.MarkDown{Member: member, JoinCount: 1})...))
+	}
+}
+
 func TestSuccessorOfAFailedOwnerWaitsForSlowVoters(t *testing.T) {
 	t.Parallel()
 	c, first, spare := startWithClaims(t)
 	c.Host("n0").Crash()
 	c.verdicts["n0"] = true
 	second := first.history.takeOverLocally("n1", spare)
-	proposalCount := c.authority.ProposalCount
+	c.enlargeMembership()
 	c.RunFor(maxRenewalDelay - time.Second)
-	require.Equal(t, proposalCount, c.authority.ProposalCount)
+	require.Equal(t, "n0", first.history.getRecord().Owner.Name)
 	first.history.requireStableSuccessor(second)
 }
 
@@ -205,7 +217,9 @@ func TestSuccessorProposesAtOnceWhenTheOwnerTurnsOutToBeAlive(t *testing.T) {
 	c.verdicts["n0"] = true
 	second := first.history.takeOverLocally("n1", spare)
 	first.appendEntries(1, 100) // The rejection ends it.
+	c.enlargeMembership()
 	c.RunFor(renewalDelay / 2)
+	require.Equal(t, "n0", first.history.getRecord().Owner.Name)
 	clear(c.verdicts)
 	c.nodes["n1"].service.handleHealthChange("n0", detector.Alive)
 	first.history.requireStableSuccessor(second)

@@ -106,10 +106,12 @@ func (r *epochRenewer) scheduleRenewal(added *renewal, deadline time.Duration) {
 }
 
 // awaitsVoters reports whether the owner of task in epoch counts as failed, and the command that marks it Down is still to come.
+// In a small cluster, the successors of a mass failure are too few to slow the voters.
 func (r *epochRenewer) awaitsVoters(task ident.TaskID, epoch uint64) bool {
 	state := r.control.State()
 	record, found := state.Task(task)
-	return found && record.Epoch == epoch && state.IsLive(record.Owner) && r.detector.Health(record.Owner.Name) == detector.Failed
+	return state.CountNodes() >= minDeferringClusterSize &&
+		found && record.Epoch == epoch && state.IsLive(record.Owner) && r.detector.Health(record.Owner.Name) == detector.Failed
 }
 
 // isProposing is false as soon as the proposal has become obsolete. A pushed assignment shows that before the view has the command.
