@@ -79,6 +79,7 @@ bug, named by its id where it has one. [Open leads](open-leads.md) are suspicion
 - [Secrets](decisions/secrets.md)
 - [Batches for inference](decisions/batches.md)
 - [Keyed state](decisions/keyed-state.md)
+- [Event time, windows and expiry](decisions/event-time.md)
 - [Large messages](decisions/large-messages.md)
 - [Large steps](decisions/large-steps.md)
 - [Live changes](decisions/live-changes.md)

@@ -7,11 +7,14 @@ import (
 
 	"connectrpc.com/connect"
 
+	"google.golang.org/protobuf/proto"
+
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/network/connlimit"
 	"furrow.example/furrow/internal/network/pki"
 	"furrow.example/furrow/internal/node/dataplane/taskstatus"
+	"furrow.example/furrow/internal/node/dataplane/watermark"
 	"furrow.example/furrow/internal/server/api/wire"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 	rpc "furrow.example/furrow/proto/furrow/v1/furrowv1connect"
@@ -120,9 +123,13 @@ func hasRole(ctx context.Context, required pki.Role) bool {
 	return getClaims(ctx).Role.Allows(required)
 }
 
+func mayReadTaskLogs(ctx context.Context) bool {
+	return hasRole(ctx, requiredRoles[rpc.FurrowServiceGetTaskLogsProcedure])
+}
+
 // redactReason removes what a task's code wrote from reason, unless the request's token may read task logs.
 func redactReason(ctx context.Context, reason string) string {
-	if hasRole(ctx, requiredRoles[rpc.FurrowServiceGetTaskLogsProcedure]) {
+	if mayReadTaskLogs(ctx) {
 		return reason
 	}
 	return taskstatus.RedactTaskError(reason)
@@ -135,6 +142,17 @@ func redactHealth(ctx context.Context, health *furrowv1.Health) *furrowv1.Health
 
 func redactTaskStatus(ctx context.Context, task *furrowv1.TaskStatus) {
 	task.Reason, task.Health = redactReason(ctx, task.GetReason()), redactHealth(ctx, task.GetHealth())
+	task.Watermark = redactWatermark(ctx, task.GetWatermark())
+}
+
+// redactWatermark treats the names of producers and topics as redactReason treats errors.
+func redactWatermark(ctx context.Context, status *furrowv1.WatermarkStatus) *furrowv1.WatermarkStatus {
+	if status == nil || mayReadTaskLogs(ctx) {
+		return status
+	}
+	redacted := proto.CloneOf(status)
+	redacted.Holder = watermark.RedactHolder(status.GetHolder())
+	return redacted
 }
 
 // authorizeConsumer checks that consumer is a valid name whose cursors the request's token may use.

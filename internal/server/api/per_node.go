@@ -50,6 +50,7 @@ func (t *taskTable) addPerNodeStages(ctx context.Context, nodes []*controlstate.
 func redactNodeTasks(ctx context.Context, stage *furrowv1.PerNodeStatus) {
 	for _, task := range stage.GetTasks() {
 		task.Reason, task.Health = redactReason(ctx, task.GetReason()), redactHealth(ctx, task.GetHealth())
+		task.Watermark = redactWatermark(ctx, task.GetWatermark())
 	}
 }
 

@@ -48,7 +48,7 @@ func (c *nodeCollector) Collect(output chan<- prometheus.Metric) {
 		statuses := c.node.Health.ListStatuses()
 		collectPipelines(&samples, c.node.Control, statuses)
 		collectTasks(&samples, statuses)
-		collectExpiredCounts(&samples, c.node, statuses)
+		collectStages(&samples, c.node, statuses)
 		c.collectMessageCounts(&samples, statuses)
 	})
 	if err != nil {

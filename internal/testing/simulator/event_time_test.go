@@ -13,6 +13,7 @@ import (
 	"furrow.example/furrow/internal/model/metadata"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
 	"furrow.example/furrow/internal/node/dataplane/taskstatus"
+	"furrow.example/furrow/internal/node/dataplane/watermark"
 	"furrow.example/furrow/internal/testing/simulator"
 	"furrow.example/furrow/task"
 )
@@ -183,7 +184,8 @@ func TestClockThatIsBehindHoldsWindowsOnlyUpToTheLimit(t *testing.T) {
 	for second := range 70 {
 		if f.getProducer("wrong", 0).PublishMessage(f.newMessage(-1e9, "")); second == 50 {
 			require.Empty(t, f.consumer.Results)
-			require.Equal(t, `producer "wrong" (stage ingest)`, f.getHolder())
+			require.Equal(t, `a producer of stage ingest: "wrong"`, f.getHolder())
+			require.Equal(t, "a producer of stage ingest", watermark.RedactHolder(f.getHolder()))
 		}
 		f.repeatMessage("camera", 0, 15, time.Second)
 	}

@@ -37,11 +37,18 @@ type eventTimeTrial struct {
 	isSending bool
 }
 
+// statefulRelay passes its messages on, and needs a replay between the watermarks of its input.
+var statefulRelay = task.Stateful(func(ctx task.Context, payloads *[][]byte, message task.Message) error {
+	*payloads = append(*payloads, message.Payload)
+	ctx.Emit(message.Key, message.Payload)
+	return nil
+})
+
 // RunEventTimeTrial is RunTrial for a pipeline with a window or a join, whose stages are rescaled during the faults.
 func RunEventTimeTrial(seed uint64) TrialResult {
 	return runTrial(seed, func(base *trial, seed uint64) (err error) {
 		t, random := &eventTimeTrial{trial: base}, rand.New(rand.NewPCG(seed, 35))
-		options := Options{Seed: seed, NodeCount: drawElement(random, 5, 7, 9), Handlers: task.Registry{"describe": windowmodel.Handler}}
+		options := Options{Seed: seed, NodeCount: drawElement(random, 5, 7, 9), Handlers: task.Registry{"describe": windowmodel.Handler, "stateful": statefulRelay}}
 		if t.cluster, err = StartCluster(options); err != nil {
 			return err
 		}
@@ -67,17 +74,20 @@ func RunEventTimeTrial(seed uint64) TrialResult {
 
 func (t *eventTimeTrial) drawPipelineFile(random *rand.Rand, origin string) string {
 	drawParallelism := func() string { return fmt.Sprint("parallelism: ", 1+random.IntN(3)) }
-	left := drawParallelism()
+	drawHandler := func() string {
+		return drawElement(random, "identity", "identity", "stateful", "stateful, standby: true") + ", "
+	}
+	left := drawHandler() + drawParallelism()
 	if origin == "per-node task" {
-		left = "placement: per_node, constraints: {name: n4}"
+		left = drawElement(random, "identity", "stateful") + ", placement: per_node, constraints: {name: n4}"
 	}
 	operator := drawElement(random, "window: {size: 7s", "window: {size: 9s, slide: 2s", "window: {gap: 8s", "join: {left: left, right: relay, tolerance: 12s")
 	t.counts[operator[:strings.LastIndex(operator, ":")]]++
 	lines := []string{
 		"name: trial\nstages:",
-		"- {name: left, handler: identity, " + left + "}",
-		"- {name: right, handler: identity, " + drawParallelism() + "}",
-		"- {name: relay, inputs: [right], handler: identity, " + drawParallelism() + "}",
+		"- {name: left, handler: " + left + "}",
+		"- {name: right, handler: " + drawHandler() + drawParallelism() + "}",
+		"- {name: relay, inputs: [right], handler: " + drawHandler() + drawParallelism() + "}",
 		fmt.Sprintf("- {name: first, inputs: [left, relay], handler: describe, %s, %s, %s}}", drawParallelism(), operator, trialLimits),
 		"- {name: second, inputs: [first], handler: identity, " + drawParallelism() + "}",
 		"- {name: results, inputs: [second], handler: identity}",
@@ -160,6 +170,9 @@ func (t *eventTimeTrial) rescaleStage() {
 	if pipeline, found := through.Control.State().Pipeline(t.pipeline.ID); found {
 		updated := proto.CloneOf(spec.GetDefinition(pipeline.Spec))
 		stage := spec.GetStage(updated, drawElement(random, "first", "first", "second", "relay", "right"))
+		if stage.Handler == "stateful" {
+			return
+		}
 		stage.Parallelism = uint32(1 + random.IntN(4))
 		t.cluster.events.logger.Info("OPERATOR", "action", "rescale", "stage", stage.Name, "parallelism", stage.Parallelism)
 		t.submitAction(through, controlstate.UpdatePipeline{ID: pipeline.ID, Revision: pipeline.Revision, Spec: updated})

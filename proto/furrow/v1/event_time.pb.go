@@ -142,9 +142,9 @@ type WatermarkStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The task has closed all that ends by this event time. It is absent before the first watermark.
 	ClosedUnixNs *int64 `protobuf:"varint,1,opt,name=closed_unix_ns,json=closedUnixNs,proto3,oneof" json:"closed_unix_ns,omitempty"`
-	// Who keeps it from being later, such as "the absent node drone7 (stage detect)".
+	// Who keeps it from being later, such as "the silent node drone7 (stage detect)".
 	Holder string `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
-	// For how long this owner has not advanced it.
+	// For how long this owner has had waiting messages, and has not advanced it.
 	HeldMs uint64 `protobuf:"varint,3,opt,name=held_ms,json=heldMs,proto3" json:"held_ms,omitempty"`
 	// The keys whose messages wait.
 	WaitingKeyCount uint64 `protobuf:"varint,4,opt,name=waiting_key_count,json=waitingKeyCount,proto3" json:"waiting_key_count,omitempty"`

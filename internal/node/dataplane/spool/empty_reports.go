@@ -50,7 +50,7 @@ func (s *Service) reportEmptySpools() {
 				s.reports[id] = &emptyReport{}
 			}
 			delete(previous, id)
-			s.sendEmptyReport(id, target, limits.GetPermitInterval())
+			s.sendEmptyReport(id, target, min(s.env.Network.TimeScale().ScaleInterval(limits.GetPermitInterval()), limits.IdleTimeout/2))
 		}
 	}
 	for _, ended := range platform.ListSortedValues(previous) {

@@ -161,9 +161,11 @@ func (w *Watermarks) combineInputs(fleetTime int64) watermark.Watermark {
 			return "stage " + spec.GetDefinedName(w.Env.Pipeline.Spec.Stages[id.StageIndex()])
 		})
 	}
-	kind := "producer"
-	if stage.Source != nil || stage.Node != "" {
-		kind = "input"
+	kind := "a producer"
+	if stage.Source != nil {
+		kind = "a topic"
+	} else if stage.Node != "" {
+		kind = "an input"
 	}
 	combined := w.producers.Combine(fleetTime, spec.GetDefinedName(stage), kind)
 	if combined.IsPermit && w.checkTime < w.listenTime+w.limits.GetPermitInterval() { // Producers may still be reconnecting.

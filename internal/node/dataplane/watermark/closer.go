@@ -97,6 +97,9 @@ func (c *Closer) Advance(inputs Watermark, s Settings) (risen *steplogpb.ClosedT
 	if c.hasMessage {
 		c.hasMessage, c.idleStartTime = false, s.Now+s.IdleTimeout
 	}
+	if !s.HasMessages {
+		c.advanceTime = s.Now
+	}
 	reachedTime := c.findReachedTime(inputs, s)
 	switch c.holder = inputs.Holder; {
 	case s.Now < c.startupEndTime:

@@ -15,6 +15,8 @@ const (
 	// maxProducers bounds the table. Further producers that are no spools share the entry sharedName.
 	maxProducers = 10_000
 	sharedName   = ""
+	// nameSeparator is in no name of a stage or a node.
+	nameSeparator = ": "
 )
 
 // Producers holds the event time that each producer of a source has reached. A silent producer is forgotten after the idle
@@ -137,7 +139,7 @@ func (p *Producers) Elapse(elapsed time.Duration, hasPendingMessage, isRevoked f
 	}
 }
 
-// Combine returns the watermark of a source of the named stage. kind names a producer that is no spool, as "topic" does.
+// Combine returns the watermark of a source of the named stage. kind names a producer that is no spool, as "a topic" does.
 func (p *Producers) Combine(fleetTime int64, stage, kind string) Watermark {
 	p.last = summarize(func(yield func(string, *input) bool) {
 		for name, in := range p.inputs {
@@ -164,7 +166,13 @@ func (p *Producers) describeProducer(name, stage, kind string) string {
 	case name == sharedName:
 		return "stage " + stage
 	}
-	return fmt.Sprintf("%s %.100q (stage %s)", kind, name, stage)
+	return fmt.Sprintf("%s of stage %s%s%.100q", kind, stage, nameSeparator, name)
+}
+
+// RedactHolder removes the name of a producer or a topic from the Holder of a Watermark.
+func RedactHolder(holder string) string {
+	redacted, _, _ := strings.Cut(holder, nameSeparator)
+	return redacted
 }
 
 // EncodeAll returns a replacement of the logged inputs.
