@@ -149,6 +149,7 @@ func (r *run) advance() {
 		r.router.FollowPipeline()
 	}
 	r.retention.AdvanceCompaction()
+	r.code.Stepper.ObserveQueue(r.task.feed.CountUntaken())
 	r.code.Advance()
 	r.retention.AppendChunks()
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/steptiming"
 	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/platform"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -19,6 +20,16 @@ func (s *Service) ListStatuses(pipeline ident.PipelineID) (statuses []*furrowv1.
 		}
 	}
 	return statuses
+}
+
+// ListTimings returns the measurements of this node's running tasks, sorted by task.
+func (s *Service) ListTimings() (sources []steptiming.Source) {
+	for _, listed := range platform.ListSortedValues(s.tasks) {
+		if listed.run != nil && listed.run.parts != nil {
+			sources = append(sources, steptiming.Source{Task: listed.id, IsPerNode: true, Recorder: listed.run.code.Stepper.Timings})
+		}
+	}
+	return sources
 }
 
 func (t *task) getStatus() *furrowv1.NodeTaskStatus {

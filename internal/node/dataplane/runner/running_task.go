@@ -110,6 +110,7 @@ func (t *runningTask) advance() {
 	if !t.IsForwarding() {
 		t.retention.AdvanceCompaction() // It precedes the steps, which would take the whole send window.
 	}
+	t.steps.ObserveQueue(t.inbox.CountBacklog() + t.producers.CountUntaken())
 	t.code.Advance()
 	t.transfers.AdvanceExport()
 	if t.recoveryTime == 0 && t.IsLogOpen && t.code.IsProcessing() {

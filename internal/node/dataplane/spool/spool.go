@@ -30,6 +30,8 @@ type spool struct {
 	batches             []batchInfo
 	nextBatch           uint64
 	messageCount, bytes int64
+	// trimmedCount counts the messages that were uploaded or processed since the node started.
+	trimmedCount uint64
 
 	producers map[string]*spoolpb.Producer
 	// finishedProducers holds names, oldest first.
@@ -180,6 +182,7 @@ func searchBatches(batches []batchInfo, number uint64) (index int, found bool) {
 // trimBatches deletes the first count batches. The caller has advanced the partitions past them.
 func (s *spool) trimBatches(count int) {
 	s.state.FirstBatch = s.batches[count-1].number + 1
+	s.trimmedCount += s.countBefore(s.state.FirstBatch << indexBits)
 	s.countBatches(-1, s.batches[:count]...)
 	s.retainBatches(s.batches[:count]...)
 	s.batches = s.batches[count:]

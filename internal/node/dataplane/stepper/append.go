@@ -129,6 +129,7 @@ func (m *Machine) finishBatch(batch []*Step, handlerTime time.Duration, inputByt
 	m.Retention.AddBatch(len(batch), inputBytes, loggedBytes)
 	if batch[0].control == nil {
 		m.sizer.addBatch(batch, handlerTime, loggedBytes, m.inputs.isInTimerRound)
+		m.recordCommit(len(batch), inputBytes)
 	}
 	if slices.ContainsFunc(batch, func(pending *Step) bool { return pending.hasDeadLetter }) {
 		m.OnDeadLetter()

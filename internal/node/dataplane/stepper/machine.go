@@ -42,6 +42,7 @@ type Machine struct {
 // Close must precede the end of the instance.
 func (m *Machine) Close() {
 	m.isClosed = true
+	m.recordCall(Outcome{})
 	m.inputs.timers.alarm.Stop()
 	m.operator.Close()
 	if m.unlogged != nil && m.unlogged.Snapshot != nil {
@@ -160,7 +161,9 @@ func (m *Machine) startBatch(limit admission.Limit) {
 
 func (m *Machine) runBatch(batch []*Step, limit executor.BatchLimit) {
 	m.isBusy, m.callStartTime = true, m.Env.Clock.Now()
+	m.Timings.StartBatch(m.callStartTime)
 	m.operator.Run(batch, limit, func(outcome Outcome) {
+		m.recordCall(outcome)
 		m.isBusy, m.sizer.checksumTime = false, outcome.ChecksumTime
 		if len(batch) > 0 {
 			m.inputs.addHandlerTime(batch[0].Logged, outcome.HandlerTime)

@@ -50,6 +50,9 @@ type Step struct {
 	metadata []byte
 	origin   time.Duration
 	hasAge   bool
+	// arrivalTime is when the task learned of the message. A timer has none.
+	arrivalTime    time.Duration
+	hasArrivalTime bool
 	// control is not nil if the input is meant for the runtime.
 	control *steplogpb.Control
 	// timer is the entry of the timer queue, if the step follows another timer in its batch, and can thus be skipped.

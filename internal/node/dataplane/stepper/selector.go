@@ -209,11 +209,11 @@ func (s *inputSelector) takeMessage() *Step {
 		reference := &steplogpb.Input{Task: uint64(input.Upstream), Position: input.Encode()}
 		step := &steplogpb.Step{Input: &steplogpb.Step_Upstream{Upstream: reference}}
 		message, control := stepcodec.DecodeInput(s.Env.Pipeline.Spec, input)
-		return (&Step{Message: message, control: control, Logged: step}).setMetadata(input.Metadata, input.ClockOffset)
+		return s.setArrivalTime(&Step{Message: message, control: control, Logged: step}).setMetadata(input.Metadata, input.ClockOffset)
 	}
 	if published := s.Publishes.TakeMessage(); published != nil {
 		step := &steplogpb.Step{Input: &steplogpb.Step_Published{Published: &steplogpb.Published{Producer: published.Producer}}}
-		return (&Step{Message: stepcodec.NewPublishedMessage(s.taskName, published), Logged: step}).setMetadata(published.Metadata, 0)
+		return s.setArrivalTime(&Step{Message: stepcodec.NewPublishedMessage(s.taskName, published), Logged: step}).setMetadata(published.Metadata, 0)
 	}
 	return nil
 }

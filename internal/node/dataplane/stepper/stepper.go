@@ -17,6 +17,7 @@ import (
 	"furrow.example/furrow/internal/node/dataplane/retention"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
+	"furrow.example/furrow/internal/node/dataplane/steptiming"
 	"furrow.example/furrow/internal/node/dataplane/taskcode"
 	"furrow.example/furrow/internal/node/dataplane/taskenv"
 )
@@ -85,6 +86,8 @@ type Config struct {
 type Stepper struct {
 	Config
 	Watermarks *Watermarks
+	Timings    *steptiming.Recorder
+	arrivals   steptiming.ArrivalQueue
 	token      fencingToken
 	// interrupted is the last batch that ended without the checksum that its effects need.
 	interrupted interruptedBatch
@@ -98,7 +101,7 @@ type Stepper struct {
 
 // New returns a Stepper.
 func New(config Config) *Stepper {
-	s := &Stepper{Config: config, token: newFencingToken(config.Env, config.Appender, config.Log)}
+	s := &Stepper{Config: config, Timings: steptiming.NewRecorder(config.Env.Clock.Now()), token: newFencingToken(config.Env, config.Appender, config.Log)}
 	s.Watermarks = newWatermarks(&s.Config)
 	return s
 }
