@@ -81,7 +81,3 @@ func (d *downlinkScheduler) advance() {
 }
 
 func (d *downlinkScheduler) isIdle() bool { return len(d.takeovers)+len(d.catchUps) == 0 }
-
-func (d *downlinkScheduler) hasHeadroom() bool {
-	return d.env.Network.MeasureUplink().Inbound == platform.LinkLoad{}
-}

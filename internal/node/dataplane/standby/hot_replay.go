@@ -18,9 +18,8 @@ const hotReplayInterval = 100 * time.Millisecond
 
 // mustYieldLink reports whether the standby should be cold, because its copy of the inputs competes with the task's backlog.
 // A takeover must then need no launch, and no more inputs than an inbox prefetches. It adds little to the delay of the backlog.
-// A standby that has yielded waits for headroom too, because it would fetch those inputs again, and cause the next backlog.
 func (s *standby) mustYieldLink() bool {
-	if s.isTakeoverLikely || !s.logs.IsOverloaded(s.id) && (!s.hasYielded || s.downlink.hasHeadroom()) {
+	if s.isTakeoverLikely || !s.logs.IsOverloaded(s.id) && s.yield.allowsReturn(s.env) {
 		return false
 	}
 	pipeline, found := s.control.State().Pipeline(s.id.Pipeline())
@@ -61,7 +60,7 @@ func (h *hotReplay) loadSteps() {
 	s := h.standby
 	if s.mustYieldLink() {
 		s.env.Logger.Info("standby yields to an overloaded owner", "task", s.id.String())
-		s.hasYielded = true
+		s.yield.recordYield(s.env.Clock.Now())
 		h.RestartReplay()
 		return
 	}

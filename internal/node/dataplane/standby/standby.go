@@ -30,9 +30,8 @@ type standby struct {
 	isTakeoverLikely bool
 	cancelLoad       func()
 	// hot is nil unless the standby replays continuously.
-	hot *hotReplay
-	// hasYielded means that the last hotReplay has ended because of mustYieldLink.
-	hasYielded bool
+	hot   *hotReplay
+	yield linkYield
 	// smallCheckpointIndex is the last checkpoint that was found small. minStartIndex follows the one from which a hotReplay has started.
 	smallCheckpointIndex, minStartIndex uint64
 	// A candidate is no standby in the task's record. It prepares to succeed the owner of candidateEpoch, until candidateDeadline.
@@ -135,7 +134,7 @@ func (s *standby) followCheckpoints(mayStart bool) (needsStart bool) {
 		}
 	}
 	if needsStart = needsStart && s.mayRunHandler(); needsStart && mayStart {
-		s.hasYielded = false
+		s.yield.recordStart(s.env.Clock.Now())
 		s.minStartIndex, s.hot = index+1, startHotReplay(s)
 	}
 	return needsStart

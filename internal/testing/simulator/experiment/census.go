@@ -92,7 +92,8 @@ func (c *Census) recordLogMessage(message *replogpb.Message, record func(purpose
 		switch {
 		case write == nil || platform.Class(write.Class) == platform.ClassBulk:
 			record("log: repairs and reads", len(data))
-		case entry.UnmarshalVT(data) == nil && (entry.GetRecord().GetCheckpoint() != nil || entry.GetRecord().GetSnapshotChunk() != nil):
+		case entry.UnmarshalVT(data) == nil && entry.GetRecord().GetStep() == nil &&
+			(entry.GetRecord().GetCheckpoint() != nil || entry.GetRecord().GetSnapshotChunk() != nil):
 			record(stage+": checkpoints", len(data))
 		case write.Owner != "":
 			record(stage+": forwarded steps", len(data))
