@@ -17,6 +17,7 @@ type Log interface {
 	FirstIndex() uint64
 	CommitIndex() uint64
 	HasReplica(node string, index uint64) bool
+	ChooseDeliverer() string
 	RetainedBytes() int64
 	IsDiskPressured() bool
 	Trim(firstIndex uint64)

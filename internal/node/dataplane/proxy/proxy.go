@@ -87,6 +87,10 @@ func (p *Proxy) handleMessage(from ident.Member, envelope *proxypb.Envelope) {
 	case *proxypb.Envelope_Location:
 		p.handleAnnouncement(task, envelope.Epoch, body.Location)
 	case *proxypb.Envelope_Delivery:
+		if body.Delivery.GetForwarding().GetSubscriber() != "" {
+			p.forwardDelivery(envelope)
+			return
+		}
 		for _, subscription := range p.subscriptions[task] {
 			if subscription.id == body.Delivery.Subscription {
 				subscription.handleDelivery(body.Delivery)

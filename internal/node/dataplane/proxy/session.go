@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"time"
 
 	"furrow.example/furrow/internal/model/ident"
@@ -55,6 +56,10 @@ type session struct {
 	needsConfirmation, needsProgress bool
 	retention                        *proxypb.Retention
 
+	// deliverer is the follower through which the next deliveries may pass, or "".
+	deliverer         string
+	acceptsForwarding bool
+
 	probeAlarm                         *platform.Alarm
 	probeCount                         int
 	isScheduled, isSuspended, isClosed bool
@@ -104,6 +109,7 @@ func (s *session) handleProgress(progress *proxypb.Progress) {
 		return
 	}
 	s.resume()
+	s.acceptsForwarding = progress.AcceptsForwarding
 	s.outbox.consumerIntervalBytes = max(s.outbox.consumerIntervalBytes, int64(progress.CheckpointIntervalBytes))
 	s.creditLimit = max(s.creditLimit, progress.CreditLimit)
 	s.acknowledgedCount = max(s.acknowledgedCount, progress.DeliveryCount)
@@ -136,6 +142,7 @@ func (s *session) advanceDelivery() {
 		s.outbox.Release(s.edge.id, s.released)
 	}
 
+	s.chooseDeliverer()
 	previousCount := s.deliveryCount
 	for s.hasSendableMessage() || s.needsConfirmation || s.needsProgress || s.feed.trimmedSequence != 0 {
 		s.sendDelivery(s.buildDelivery())
@@ -188,11 +195,11 @@ func (s *session) hasSendableMessage() bool {
 		(s.acknowledgedCount >= s.requiredCount || !s.outbox.proxy.env.Network.IsCongested(s.subscriber.Name, s.getFlow())) && s.loadRange(message)
 }
 
-// canSendReference reports whether the subscriber should decode the whole record of message from its own replica.
+// canSendReference reports whether the subscriber, or the deliverer, should decode the whole record of message from its own replica.
 func (s *session) canSendReference(message steplog.Message) bool {
 	isLargeRecord := (message.Stored != nil || message.Index == s.feed.largeRecordIndex) && s.hasRanges()
 	return s.payloadOffset == 0 && len(s.loadedRange) == 0 && message.CountPayloadBytes() >= minReferenceBytes && !isLargeRecord &&
-		message.Index > s.payloadIndex && s.outbox.log.HasReplica(s.subscriber.Name, message.Index)
+		message.Index > s.payloadIndex && s.outbox.log.HasReplica(cmp.Or(s.deliverer, s.subscriber.Name), message.Index)
 }
 
 func (s *session) buildDelivery() *proxypb.Delivery {
@@ -255,7 +262,7 @@ func (s *session) sendDelivery(delivery *proxypb.Delivery) {
 	if delivery.NeedsProgress {
 		s.requestedCount = s.deliveryCount
 	}
-	s.outbox.proxy.env.Network.SendOnFlow(s.subscriber.Name, SelectService(s.edge.id), platform.ClassData, s.getFlow(), &proxypb.Envelope{
+	s.outbox.proxy.env.Network.SendOnFlow(s.routeDelivery(delivery), SelectService(s.edge.id), platform.ClassData, s.getFlow(), &proxypb.Envelope{
 		Task:  uint64(s.outbox.task),
 		Epoch: s.outbox.epoch,
 		Body:  &proxypb.Envelope_Delivery{Delivery: delivery},

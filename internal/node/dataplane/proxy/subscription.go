@@ -78,6 +78,8 @@ type Subscription struct {
 	progressTime     time.Duration
 	// payloadIndex is the last record that this node was wrongly assumed to hold.
 	payloadIndex uint64
+	// forwardingTime is from when deliveries may pass through a follower.
+	forwardingTime time.Duration
 	// alarm is pending while the generation has no delivery, or lacks one.
 	alarm    *platform.Alarm
 	isClosed bool
@@ -186,6 +188,7 @@ func (s *Subscription) getTimeout() time.Duration {
 }
 
 func (s *Subscription) handleTimeout() {
+	s.forwardingTime = s.proxy.env.Clock.Now() + forwardingRetryDelay
 	if len(s.reordered) > 0 {
 		s.resubscribe()
 		return
@@ -220,6 +223,7 @@ func (s *Subscription) buildProgress() *proxypb.Progress {
 		Released:      s.config.Released.Encode(),
 		ConsumerEpoch: s.config.ConsumerEpoch,
 
+		AcceptsForwarding:       s.acceptsForwarding(),
 		CheckpointIntervalBytes: s.config.CheckpointIntervalBytes,
 	}
 }
@@ -242,7 +246,7 @@ func (s *Subscription) handleDelivery(delivery *proxypb.Delivery) {
 		s.acceptDelivery(next)
 	}
 	if len(s.reordered) > 0 && !s.isClosed {
-		s.alarm.FireWithin(s.getTimeout())
+		s.alarm.FireWithin(s.getReorderTimeout(delivery))
 	}
 }
 

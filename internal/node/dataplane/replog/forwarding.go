@@ -55,6 +55,18 @@ func (l *Log) chooseForwarder() (forwarder, target *follower) {
 	return forwarder, target
 }
 
+// ChooseDeliverer returns the follower that should send committed outputs to their readers, or "" if this node should. That is
+// the end of the chain, whose uplink the log does not use, while this node's own is full.
+func (l *Log) ChooseDeliverer() string {
+	if l.service.measureLink().Outbound == (platform.LinkLoad{}) {
+		return ""
+	}
+	if _, target := l.chooseForwarder(); target != nil && !l.peers.get(target.member.Name).isUplinkFull {
+		return target.member.Name
+	}
+	return ""
+}
+
 // allowsForwarding is false while f is part of a recovery, and after writes to it were lost: the link between the
 // followers may be the cause.
 func (l *Log) allowsForwarding(f *follower) bool {

@@ -44,8 +44,8 @@ type peer struct {
 	followedBacklogWeight int64
 	// saturationTime is when uncommittedBytes, without those of bulk pipelines, last filled the window of the node.
 	saturationTime time.Duration
-	// isDownlinkSaturated is the node's last report of platform.LinkLoad.IsSaturated.
-	isDownlinkSaturated bool
+	// These are the node's last report of its platform.LinkLoad.
+	isDownlinkSaturated, isUplinkFull bool
 	// lag is the node's last report of platform.MeasureLag.
 	lag time.Duration
 	// answerTime is when the node last showed that both directions of its link and its disk work.
@@ -123,7 +123,7 @@ func (t *peerTable) observeBatch(from ident.Member, batch *replogpb.Batch, linkB
 	if sender.uncommittedBytes-batch.UncommittedBulkBytes >= flowcontrol.ScaleToLink[int64](flowcontrol.NodeWindowBytes, linkBytesPerSecond) {
 		sender.saturationTime = sender.usageTime
 	}
-	sender.isDownlinkSaturated = batch.IsDownlinkSaturated
+	sender.isDownlinkSaturated, sender.isUplinkFull = batch.IsDownlinkSaturated, batch.IsUplinkFull
 	sender.lag = time.Duration(batch.LagMilliseconds) * time.Millisecond
 	return hasChanged
 }

@@ -421,8 +421,10 @@ type Progress struct {
 	ConsumerEpoch uint64 `protobuf:"varint,6,opt,name=consumer_epoch,json=consumerEpoch,proto3" json:"consumer_epoch,omitempty"`
 	// The input bytes between two checkpoints of the consuming task, or 0.
 	CheckpointIntervalBytes uint32 `protobuf:"varint,7,opt,name=checkpoint_interval_bytes,json=checkpointIntervalBytes,proto3" json:"checkpoint_interval_bytes,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// From protocol version 4: deliveries may pass through a follower of the log.
+	AcceptsForwarding bool `protobuf:"varint,8,opt,name=accepts_forwarding,json=acceptsForwarding,proto3" json:"accepts_forwarding,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -504,6 +506,13 @@ func (x *Progress) GetCheckpointIntervalBytes() uint32 {
 	return 0
 }
 
+func (x *Progress) GetAcceptsForwarding() bool {
+	if x != nil {
+		return x.AcceptsForwarding
+	}
+	return false
+}
+
 // Unsubscribe ends a subscription.
 type Unsubscribe struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -568,7 +577,9 @@ type Delivery struct {
 	// The edge is read by clients, and never has a message after end_sequence.
 	IsFinal bool `protobuf:"varint,10,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
 	// With parts: the present value of the log's furrow.steplog.v1.Record.clock_ms, if it has one.
-	ClockMs       uint64 `protobuf:"varint,11,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	ClockMs uint64 `protobuf:"varint,11,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	// Set if the delivery passes through a follower, which replaces its references by the messages.
+	Forwarding    *Forwarding `protobuf:"bytes,12,opt,name=forwarding,proto3" json:"forwarding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -680,6 +691,66 @@ func (x *Delivery) GetClockMs() uint64 {
 	return 0
 }
 
+func (x *Delivery) GetForwarding() *Forwarding {
+	if x != nil {
+		return x.Forwarding
+	}
+	return nil
+}
+
+// Forwarding names the receiver of a Delivery. It is empty on the way from the follower to that receiver.
+type Forwarding struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Subscriber    string                 `protobuf:"bytes,1,opt,name=subscriber,proto3" json:"subscriber,omitempty"`
+	Edge          uint32                 `protobuf:"varint,2,opt,name=edge,proto3" json:"edge,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Forwarding) Reset() {
+	*x = Forwarding{}
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Forwarding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Forwarding) ProtoMessage() {}
+
+func (x *Forwarding) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Forwarding.ProtoReflect.Descriptor instead.
+func (*Forwarding) Descriptor() ([]byte, []int) {
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Forwarding) GetSubscriber() string {
+	if x != nil {
+		return x.Subscriber
+	}
+	return ""
+}
+
+func (x *Forwarding) GetEdge() uint32 {
+	if x != nil {
+		return x.Edge
+	}
+	return 0
+}
+
 // Part is a message, a reference to one, or a range of a large payload.
 type Part struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -705,7 +776,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[5]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +788,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[5]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +801,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{5}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Part) GetSequence() uint64 {
@@ -829,7 +900,7 @@ type FragmentRange struct {
 
 func (x *FragmentRange) Reset() {
 	*x = FragmentRange{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[6]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +912,7 @@ func (x *FragmentRange) String() string {
 func (*FragmentRange) ProtoMessage() {}
 
 func (x *FragmentRange) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[6]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +925,7 @@ func (x *FragmentRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FragmentRange.ProtoReflect.Descriptor instead.
 func (*FragmentRange) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{6}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FragmentRange) GetIndex() uint64 {
@@ -889,7 +960,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[7]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +972,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[7]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +985,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{7}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Retention) GetRetainedBytes() int64 {
@@ -943,7 +1014,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[8]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1026,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[8]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1039,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{8}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Location) GetNode() string {
@@ -1000,7 +1071,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[9]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1083,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[9]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1096,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{9}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Lookup) GetNode() string {
@@ -1083,7 +1154,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[10]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1166,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[10]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1179,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{10}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Request) GetId() uint64 {
@@ -1354,7 +1425,7 @@ type ProducerClaim struct {
 
 func (x *ProducerClaim) Reset() {
 	*x = ProducerClaim{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[11]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1437,7 @@ func (x *ProducerClaim) String() string {
 func (*ProducerClaim) ProtoMessage() {}
 
 func (x *ProducerClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[11]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1450,7 @@ func (x *ProducerClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProducerClaim.ProtoReflect.Descriptor instead.
 func (*ProducerClaim) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{11}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ProducerClaim) GetTokenId() string {
@@ -1408,7 +1479,7 @@ type EmptySpool struct {
 
 func (x *EmptySpool) Reset() {
 	*x = EmptySpool{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[12]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1491,7 @@ func (x *EmptySpool) String() string {
 func (*EmptySpool) ProtoMessage() {}
 
 func (x *EmptySpool) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[12]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1504,7 @@ func (x *EmptySpool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmptySpool.ProtoReflect.Descriptor instead.
 func (*EmptySpool) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{12}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EmptySpool) GetProducer() string {
@@ -1460,7 +1531,7 @@ type DeleteProducers struct {
 
 func (x *DeleteProducers) Reset() {
 	*x = DeleteProducers{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[13]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1543,7 @@ func (x *DeleteProducers) String() string {
 func (*DeleteProducers) ProtoMessage() {}
 
 func (x *DeleteProducers) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[13]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1556,7 @@ func (x *DeleteProducers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteProducers.ProtoReflect.Descriptor instead.
 func (*DeleteProducers) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{13}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DeleteProducers) GetNames() []string {
@@ -1508,7 +1579,7 @@ type StateRequest struct {
 
 func (x *StateRequest) Reset() {
 	*x = StateRequest{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[14]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1591,7 @@ func (x *StateRequest) String() string {
 func (*StateRequest) ProtoMessage() {}
 
 func (x *StateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[14]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1604,7 @@ func (x *StateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateRequest.ProtoReflect.Descriptor instead.
 func (*StateRequest) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{14}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StateRequest) GetTransferId() uint64 {
@@ -1586,7 +1657,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[15]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1669,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[15]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1682,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{15}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Publish) GetProducer() string {
@@ -1721,7 +1792,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[16]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1804,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[16]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1817,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{16}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Message) GetKey() []byte {
@@ -1827,7 +1898,7 @@ type OpenCursor struct {
 
 func (x *OpenCursor) Reset() {
 	*x = OpenCursor{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[17]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +1910,7 @@ func (x *OpenCursor) String() string {
 func (*OpenCursor) ProtoMessage() {}
 
 func (x *OpenCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[17]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +1923,7 @@ func (x *OpenCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenCursor.ProtoReflect.Descriptor instead.
 func (*OpenCursor) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{17}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OpenCursor) GetEdge() uint32 {
@@ -1927,7 +1998,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[18]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2010,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[18]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2023,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{18}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -2103,7 +2174,7 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\v2\x1b.furrow.steplog.v1.PositionR\x05after\x12#\n" +
 	"\rpayload_index\x18\x03 \x01(\x04R\fpayloadIndex\x125\n" +
 	"\bprogress\x18\x04 \x01(\v2\x19.furrow.proxy.v1.ProgressR\bprogress\x12%\n" +
-	"\x0epayload_offset\x18\x05 \x01(\x04R\rpayloadOffset\"\xb4\x02\n" +
+	"\x0epayload_offset\x18\x05 \x01(\x04R\rpayloadOffset\"\xe3\x02\n" +
 	"\bProgress\x12\"\n" +
 	"\fsubscription\x18\x01 \x01(\x06R\fsubscription\x12\x1e\n" +
 	"\n" +
@@ -2113,9 +2184,10 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\fcredit_limit\x18\x04 \x01(\x04R\vcreditLimit\x127\n" +
 	"\breleased\x18\x05 \x01(\v2\x1b.furrow.steplog.v1.PositionR\breleased\x12%\n" +
 	"\x0econsumer_epoch\x18\x06 \x01(\x04R\rconsumerEpoch\x12:\n" +
-	"\x19checkpoint_interval_bytes\x18\a \x01(\rR\x17checkpointIntervalBytes\"1\n" +
+	"\x19checkpoint_interval_bytes\x18\a \x01(\rR\x17checkpointIntervalBytes\x12-\n" +
+	"\x12accepts_forwarding\x18\b \x01(\bR\x11acceptsForwarding\"1\n" +
 	"\vUnsubscribe\x12\"\n" +
-	"\fsubscription\x18\x01 \x01(\x06R\fsubscription\"\xbe\x03\n" +
+	"\fsubscription\x18\x01 \x01(\x06R\fsubscription\"\xfb\x03\n" +
 	"\bDelivery\x12\"\n" +
 	"\fsubscription\x18\x01 \x01(\x06R\fsubscription\x12\x1e\n" +
 	"\n" +
@@ -2130,8 +2202,17 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\x05error\x18\t \x01(\v2\x16.furrow.ident.v1.ErrorR\x05error\x12\x19\n" +
 	"\bis_final\x18\n" +
 	" \x01(\bR\aisFinal\x12\x19\n" +
-	"\bclock_ms\x18\v \x01(\x04R\aclockMsB\x0f\n" +
-	"\r_end_sequence\"\xfd\x02\n" +
+	"\bclock_ms\x18\v \x01(\x04R\aclockMs\x12;\n" +
+	"\n" +
+	"forwarding\x18\f \x01(\v2\x1b.furrow.proxy.v1.ForwardingR\n" +
+	"forwardingB\x0f\n" +
+	"\r_end_sequence\"@\n" +
+	"\n" +
+	"Forwarding\x12\x1e\n" +
+	"\n" +
+	"subscriber\x18\x01 \x01(\tR\n" +
+	"subscriber\x12\x12\n" +
+	"\x04edge\x18\x02 \x01(\rR\x04edge\"\xfd\x02\n" +
 	"\x04Part\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
@@ -2280,7 +2361,7 @@ func file_furrow_proxy_v1_proxy_proto_rawDescGZIP() []byte {
 }
 
 var file_furrow_proxy_v1_proxy_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_furrow_proxy_v1_proxy_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_furrow_proxy_v1_proxy_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_furrow_proxy_v1_proxy_proto_goTypes = []any{
 	(Pressure)(0),                // 0: furrow.proxy.v1.Pressure
 	(Outcome)(0),                 // 1: furrow.proxy.v1.Outcome
@@ -2289,69 +2370,71 @@ var file_furrow_proxy_v1_proxy_proto_goTypes = []any{
 	(*Progress)(nil),             // 4: furrow.proxy.v1.Progress
 	(*Unsubscribe)(nil),          // 5: furrow.proxy.v1.Unsubscribe
 	(*Delivery)(nil),             // 6: furrow.proxy.v1.Delivery
-	(*Part)(nil),                 // 7: furrow.proxy.v1.Part
-	(*FragmentRange)(nil),        // 8: furrow.proxy.v1.FragmentRange
-	(*Retention)(nil),            // 9: furrow.proxy.v1.Retention
-	(*Location)(nil),             // 10: furrow.proxy.v1.Location
-	(*Lookup)(nil),               // 11: furrow.proxy.v1.Lookup
-	(*Request)(nil),              // 12: furrow.proxy.v1.Request
-	(*ProducerClaim)(nil),        // 13: furrow.proxy.v1.ProducerClaim
-	(*EmptySpool)(nil),           // 14: furrow.proxy.v1.EmptySpool
-	(*DeleteProducers)(nil),      // 15: furrow.proxy.v1.DeleteProducers
-	(*StateRequest)(nil),         // 16: furrow.proxy.v1.StateRequest
-	(*Publish)(nil),              // 17: furrow.proxy.v1.Publish
-	(*Message)(nil),              // 18: furrow.proxy.v1.Message
-	(*OpenCursor)(nil),           // 19: furrow.proxy.v1.OpenCursor
-	(*Reply)(nil),                // 20: furrow.proxy.v1.Reply
-	(*steplogpb.Position)(nil),   // 21: furrow.steplog.v1.Position
-	(*identpb.Error)(nil),        // 22: furrow.ident.v1.Error
-	(*steplogpb.Cursor)(nil),     // 23: furrow.steplog.v1.Cursor
-	(*steplogpb.InputRange)(nil), // 24: furrow.steplog.v1.InputRange
-	(*v1.StatePage)(nil),         // 25: furrow.v1.StatePage
-	(*steplogpb.Producer)(nil),   // 26: furrow.steplog.v1.Producer
-	(v1.ConsumerScope)(0),        // 27: furrow.v1.ConsumerScope
+	(*Forwarding)(nil),           // 7: furrow.proxy.v1.Forwarding
+	(*Part)(nil),                 // 8: furrow.proxy.v1.Part
+	(*FragmentRange)(nil),        // 9: furrow.proxy.v1.FragmentRange
+	(*Retention)(nil),            // 10: furrow.proxy.v1.Retention
+	(*Location)(nil),             // 11: furrow.proxy.v1.Location
+	(*Lookup)(nil),               // 12: furrow.proxy.v1.Lookup
+	(*Request)(nil),              // 13: furrow.proxy.v1.Request
+	(*ProducerClaim)(nil),        // 14: furrow.proxy.v1.ProducerClaim
+	(*EmptySpool)(nil),           // 15: furrow.proxy.v1.EmptySpool
+	(*DeleteProducers)(nil),      // 16: furrow.proxy.v1.DeleteProducers
+	(*StateRequest)(nil),         // 17: furrow.proxy.v1.StateRequest
+	(*Publish)(nil),              // 18: furrow.proxy.v1.Publish
+	(*Message)(nil),              // 19: furrow.proxy.v1.Message
+	(*OpenCursor)(nil),           // 20: furrow.proxy.v1.OpenCursor
+	(*Reply)(nil),                // 21: furrow.proxy.v1.Reply
+	(*steplogpb.Position)(nil),   // 22: furrow.steplog.v1.Position
+	(*identpb.Error)(nil),        // 23: furrow.ident.v1.Error
+	(*steplogpb.Cursor)(nil),     // 24: furrow.steplog.v1.Cursor
+	(*steplogpb.InputRange)(nil), // 25: furrow.steplog.v1.InputRange
+	(*v1.StatePage)(nil),         // 26: furrow.v1.StatePage
+	(*steplogpb.Producer)(nil),   // 27: furrow.steplog.v1.Producer
+	(v1.ConsumerScope)(0),        // 28: furrow.v1.ConsumerScope
 }
 var file_furrow_proxy_v1_proxy_proto_depIdxs = []int32{
 	3,  // 0: furrow.proxy.v1.Envelope.subscribe:type_name -> furrow.proxy.v1.Subscribe
 	4,  // 1: furrow.proxy.v1.Envelope.progress:type_name -> furrow.proxy.v1.Progress
 	5,  // 2: furrow.proxy.v1.Envelope.unsubscribe:type_name -> furrow.proxy.v1.Unsubscribe
 	6,  // 3: furrow.proxy.v1.Envelope.delivery:type_name -> furrow.proxy.v1.Delivery
-	10, // 4: furrow.proxy.v1.Envelope.location:type_name -> furrow.proxy.v1.Location
-	12, // 5: furrow.proxy.v1.Envelope.request:type_name -> furrow.proxy.v1.Request
-	20, // 6: furrow.proxy.v1.Envelope.reply:type_name -> furrow.proxy.v1.Reply
-	11, // 7: furrow.proxy.v1.Envelope.lookup:type_name -> furrow.proxy.v1.Lookup
-	21, // 8: furrow.proxy.v1.Subscribe.after:type_name -> furrow.steplog.v1.Position
+	11, // 4: furrow.proxy.v1.Envelope.location:type_name -> furrow.proxy.v1.Location
+	13, // 5: furrow.proxy.v1.Envelope.request:type_name -> furrow.proxy.v1.Request
+	21, // 6: furrow.proxy.v1.Envelope.reply:type_name -> furrow.proxy.v1.Reply
+	12, // 7: furrow.proxy.v1.Envelope.lookup:type_name -> furrow.proxy.v1.Lookup
+	22, // 8: furrow.proxy.v1.Subscribe.after:type_name -> furrow.steplog.v1.Position
 	4,  // 9: furrow.proxy.v1.Subscribe.progress:type_name -> furrow.proxy.v1.Progress
-	21, // 10: furrow.proxy.v1.Progress.released:type_name -> furrow.steplog.v1.Position
-	7,  // 11: furrow.proxy.v1.Delivery.parts:type_name -> furrow.proxy.v1.Part
-	9,  // 12: furrow.proxy.v1.Delivery.retention:type_name -> furrow.proxy.v1.Retention
-	22, // 13: furrow.proxy.v1.Delivery.error:type_name -> furrow.ident.v1.Error
-	8,  // 14: furrow.proxy.v1.Part.range:type_name -> furrow.proxy.v1.FragmentRange
-	0,  // 15: furrow.proxy.v1.Retention.pressure:type_name -> furrow.proxy.v1.Pressure
-	13, // 16: furrow.proxy.v1.Request.claim:type_name -> furrow.proxy.v1.ProducerClaim
-	17, // 17: furrow.proxy.v1.Request.publish:type_name -> furrow.proxy.v1.Publish
-	19, // 18: furrow.proxy.v1.Request.open_cursor:type_name -> furrow.proxy.v1.OpenCursor
-	23, // 19: furrow.proxy.v1.Request.set_cursor:type_name -> furrow.steplog.v1.Cursor
-	15, // 20: furrow.proxy.v1.Request.delete_producers:type_name -> furrow.proxy.v1.DeleteProducers
-	16, // 21: furrow.proxy.v1.Request.read_state:type_name -> furrow.proxy.v1.StateRequest
-	16, // 22: furrow.proxy.v1.Request.write_state:type_name -> furrow.proxy.v1.StateRequest
-	24, // 23: furrow.proxy.v1.Request.stage_range:type_name -> furrow.steplog.v1.InputRange
-	14, // 24: furrow.proxy.v1.Request.empty_spool:type_name -> furrow.proxy.v1.EmptySpool
-	25, // 25: furrow.proxy.v1.StateRequest.page:type_name -> furrow.v1.StatePage
-	18, // 26: furrow.proxy.v1.Publish.messages:type_name -> furrow.proxy.v1.Message
-	26, // 27: furrow.proxy.v1.Publish.request_start:type_name -> furrow.steplog.v1.Producer
-	27, // 28: furrow.proxy.v1.OpenCursor.scope:type_name -> furrow.v1.ConsumerScope
-	1,  // 29: furrow.proxy.v1.Reply.outcome:type_name -> furrow.proxy.v1.Outcome
-	22, // 30: furrow.proxy.v1.Reply.error:type_name -> furrow.ident.v1.Error
-	26, // 31: furrow.proxy.v1.Reply.producer:type_name -> furrow.steplog.v1.Producer
-	21, // 32: furrow.proxy.v1.Reply.position:type_name -> furrow.steplog.v1.Position
-	26, // 33: furrow.proxy.v1.Reply.producers:type_name -> furrow.steplog.v1.Producer
-	25, // 34: furrow.proxy.v1.Reply.state_page:type_name -> furrow.v1.StatePage
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	22, // 10: furrow.proxy.v1.Progress.released:type_name -> furrow.steplog.v1.Position
+	8,  // 11: furrow.proxy.v1.Delivery.parts:type_name -> furrow.proxy.v1.Part
+	10, // 12: furrow.proxy.v1.Delivery.retention:type_name -> furrow.proxy.v1.Retention
+	23, // 13: furrow.proxy.v1.Delivery.error:type_name -> furrow.ident.v1.Error
+	7,  // 14: furrow.proxy.v1.Delivery.forwarding:type_name -> furrow.proxy.v1.Forwarding
+	9,  // 15: furrow.proxy.v1.Part.range:type_name -> furrow.proxy.v1.FragmentRange
+	0,  // 16: furrow.proxy.v1.Retention.pressure:type_name -> furrow.proxy.v1.Pressure
+	14, // 17: furrow.proxy.v1.Request.claim:type_name -> furrow.proxy.v1.ProducerClaim
+	18, // 18: furrow.proxy.v1.Request.publish:type_name -> furrow.proxy.v1.Publish
+	20, // 19: furrow.proxy.v1.Request.open_cursor:type_name -> furrow.proxy.v1.OpenCursor
+	24, // 20: furrow.proxy.v1.Request.set_cursor:type_name -> furrow.steplog.v1.Cursor
+	16, // 21: furrow.proxy.v1.Request.delete_producers:type_name -> furrow.proxy.v1.DeleteProducers
+	17, // 22: furrow.proxy.v1.Request.read_state:type_name -> furrow.proxy.v1.StateRequest
+	17, // 23: furrow.proxy.v1.Request.write_state:type_name -> furrow.proxy.v1.StateRequest
+	25, // 24: furrow.proxy.v1.Request.stage_range:type_name -> furrow.steplog.v1.InputRange
+	15, // 25: furrow.proxy.v1.Request.empty_spool:type_name -> furrow.proxy.v1.EmptySpool
+	26, // 26: furrow.proxy.v1.StateRequest.page:type_name -> furrow.v1.StatePage
+	19, // 27: furrow.proxy.v1.Publish.messages:type_name -> furrow.proxy.v1.Message
+	27, // 28: furrow.proxy.v1.Publish.request_start:type_name -> furrow.steplog.v1.Producer
+	28, // 29: furrow.proxy.v1.OpenCursor.scope:type_name -> furrow.v1.ConsumerScope
+	1,  // 30: furrow.proxy.v1.Reply.outcome:type_name -> furrow.proxy.v1.Outcome
+	23, // 31: furrow.proxy.v1.Reply.error:type_name -> furrow.ident.v1.Error
+	27, // 32: furrow.proxy.v1.Reply.producer:type_name -> furrow.steplog.v1.Producer
+	22, // 33: furrow.proxy.v1.Reply.position:type_name -> furrow.steplog.v1.Position
+	27, // 34: furrow.proxy.v1.Reply.producers:type_name -> furrow.steplog.v1.Producer
+	26, // 35: furrow.proxy.v1.Reply.state_page:type_name -> furrow.v1.StatePage
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_furrow_proxy_v1_proxy_proto_init() }
@@ -2370,7 +2453,7 @@ func file_furrow_proxy_v1_proxy_proto_init() {
 		(*Envelope_Lookup)(nil),
 	}
 	file_furrow_proxy_v1_proxy_proto_msgTypes[4].OneofWrappers = []any{}
-	file_furrow_proxy_v1_proxy_proto_msgTypes[10].OneofWrappers = []any{
+	file_furrow_proxy_v1_proxy_proto_msgTypes[11].OneofWrappers = []any{
 		(*Request_Publish)(nil),
 		(*Request_GetProducer)(nil),
 		(*Request_ForgetProducer)(nil),
@@ -2384,15 +2467,15 @@ func file_furrow_proxy_v1_proxy_proto_init() {
 		(*Request_StageRange)(nil),
 		(*Request_EmptySpool)(nil),
 	}
-	file_furrow_proxy_v1_proxy_proto_msgTypes[15].OneofWrappers = []any{}
-	file_furrow_proxy_v1_proxy_proto_msgTypes[17].OneofWrappers = []any{}
+	file_furrow_proxy_v1_proxy_proto_msgTypes[16].OneofWrappers = []any{}
+	file_furrow_proxy_v1_proxy_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_proxy_v1_proxy_proto_rawDesc), len(file_furrow_proxy_v1_proxy_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

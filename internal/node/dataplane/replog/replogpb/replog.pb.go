@@ -43,8 +43,10 @@ type Batch struct {
 	ReserveBytes int64 `protobuf:"varint,15,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
 	// From protocol version 4: platform.LinkLoad.IsSaturated of the sender's downlink.
 	IsDownlinkSaturated bool `protobuf:"varint,6,opt,name=is_downlink_saturated,json=isDownlinkSaturated,proto3" json:"is_downlink_saturated,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From protocol version 4: platform.LinkLoad.IsFull of the sender's uplink.
+	IsUplinkFull  bool `protobuf:"varint,7,opt,name=is_uplink_full,json=isUplinkFull,proto3" json:"is_uplink_full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -143,6 +145,13 @@ func (x *Batch) GetReserveBytes() int64 {
 func (x *Batch) GetIsDownlinkSaturated() bool {
 	if x != nil {
 		return x.IsDownlinkSaturated
+	}
+	return false
+}
+
+func (x *Batch) GetIsUplinkFull() bool {
+	if x != nil {
+		return x.IsUplinkFull
 	}
 	return false
 }
@@ -2176,7 +2185,7 @@ var File_furrow_replog_v1_replog_proto protoreflect.FileDescriptor
 
 const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\n" +
-	"\x1dfurrow/replog/v1/replog.proto\x12\x10furrow.replog.v1\x1a\x1bfurrow/ident/v1/ident.proto\"\xc0\x03\n" +
+	"\x1dfurrow/replog/v1/replog.proto\x12\x10furrow.replog.v1\x1a\x1bfurrow/ident/v1/ident.proto\"\xe6\x03\n" +
 	"\x05Batch\x125\n" +
 	"\bmessages\x18\x01 \x03(\v2\x19.furrow.replog.v1.MessageR\bmessages\x12\x1d\n" +
 	"\n" +
@@ -2189,7 +2198,8 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\x17followed_backlog_weight\x18\x05 \x01(\x03R\x15followedBacklogWeight\x12)\n" +
 	"\x10lag_milliseconds\x18\v \x01(\rR\x0flagMilliseconds\x12#\n" +
 	"\rreserve_bytes\x18\x0f \x01(\x03R\freserveBytes\x122\n" +
-	"\x15is_downlink_saturated\x18\x06 \x01(\bR\x13isDownlinkSaturated\"\xd3\t\n" +
+	"\x15is_downlink_saturated\x18\x06 \x01(\bR\x13isDownlinkSaturated\x12$\n" +
+	"\x0eis_uplink_full\x18\a \x01(\bR\fisUplinkFull\"\xd3\t\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12/\n" +

@@ -71,6 +71,16 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x50
 	}
+	if m.IsUplinkFull {
+		i--
+		if m.IsUplinkFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsDownlinkSaturated {
 		i--
 		if m.IsDownlinkSaturated {
@@ -2033,6 +2043,9 @@ func (m *Batch) SizeVT() (n int) {
 	if m.IsDownlinkSaturated {
 		n += 2
 	}
+	if m.IsUplinkFull {
+		n += 2
+	}
 	if m.LogCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogCount))
 	}
@@ -2999,6 +3012,26 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDownlinkSaturated = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUplinkFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUplinkFull = bool(v != 0)
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LogCount", wireType)
