@@ -43,6 +43,8 @@ type follower struct {
 	// of the first that has no reply, or 0.
 	poll        retry
 	pollCounter uint64
+	// isPollOvertaken means that a forwarded write has followed that poll.
+	isPollOvertaken bool
 	// stall counts the probes of possible successors since the follower timeout passed.
 	stall retry
 	// urgentBytes is how much more of the tail is sent as ClassUrgent, because a recovery waits for it.

@@ -28,31 +28,43 @@ const maxForwarderBytes = 2 * flowcontrol.NodeWindowBytes
 // A forwarded write is equivalent to one that the network has delayed, so the choice never affects safety.
 func (l *Log) chooseForwarder() (forwarder, target *follower) {
 	link := l.service.measureLink()
+	isLoaded := link.Outbound != platform.LinkLoad{}
 	minExcessBytes := flowcontrol.ScaleToLink[int64](minForwardingExcessBytes, link.MaxBytesPerSecond)
-	if l.countCompetingBytes() < minExcessBytes || l.phase != phaseOpen {
+	if l.countCompetingBytes() < minExcessBytes && !isLoaded || l.phase != phaseOpen {
 		return nil, nil
 	}
 	if !link.Outbound.IsFull {
 		minExcessBytes = max(minExcessBytes, minExcessBytes*int64(l.env.Network.RoundTripTime(""))/int64(fieldRoundTripTime))
 	}
-	getUncommittedBytes := func(f *follower) int64 { return l.peers.get(f.member.Name).uncommittedBytes }
-	getCost := func(f *follower) int64 { // A change leaves one path idle, and starts the congestion window of another.
-		if f == l.lastForwarder {
-			return getUncommittedBytes(f) - minExcessBytes
-		}
-		return getUncommittedBytes(f)
-	}
 	forwarder, target = l.followers[0], l.followers[1]
-	if getCost(target) <= getCost(forwarder) {
+	if l.rateForwarder(target, minExcessBytes) <= l.rateForwarder(forwarder, minExcessBytes) {
 		forwarder, target = target, forwarder
 	}
 	l.lastForwarder = forwarder
-	if l.service.uncommittedBytes-getUncommittedBytes(forwarder) < minExcessBytes ||
-		getUncommittedBytes(forwarder) > flowcontrol.ScaleToLink[int64](maxForwarderBytes, link.MaxBytesPerSecond) ||
+	reported := l.peers.get(forwarder.member.Name)
+	if isLoaded && !reported.isUplinkFull {
+		minExcessBytes = 0
+	}
+	if l.service.uncommittedBytes-reported.uncommittedBytes < minExcessBytes ||
+		reported.uncommittedBytes > flowcontrol.ScaleToLink[int64](maxForwarderBytes, link.MaxBytesPerSecond) ||
 		!l.allowsForwarding(forwarder) || !l.allowsForwarding(target) {
 		return nil, nil
 	}
 	return forwarder, target
+}
+
+// rateForwarder returns the load of the uplink of f, in uncommitted bytes. The last forwarder has an advantage of marginBytes,
+// because a change leaves one path idle, and starts the congestion window of another.
+func (l *Log) rateForwarder(f *follower, marginBytes int64) int64 {
+	reported := l.peers.get(f.member.Name)
+	byteCount := reported.uncommittedBytes
+	if f == l.lastForwarder {
+		byteCount -= marginBytes
+	}
+	if reported.isUplinkFull {
+		byteCount += 2 * marginBytes
+	}
+	return byteCount
 }
 
 // ChooseDeliverer returns the follower that should send committed outputs to their readers, or "" if this node should. That is
@@ -71,7 +83,7 @@ func (l *Log) ChooseDeliverer() string {
 // followers may be the cause.
 func (l *Log) allowsForwarding(f *follower) bool {
 	return f.hasAnswered && f.urgentBytes == 0 && f.stall.attemptCount == 0 &&
-		f.acknowledgedNotice.manifestCounter == l.layout.Version.Counter &&
+		f.sentNotice.manifestCounter == l.layout.Version.Counter &&
 		l.env.Clock.Now()-f.lossTime >= observationLifetime &&
 		l.detector.Health(f.member.Name) == detector.Alive
 }
@@ -111,7 +123,17 @@ func (l *Log) canForward(target *follower, extent manifest.Extent, byteCount int
 func (l *Log) recordForwardedWrite(target *follower, write sentWrite) {
 	target.recordNotice(l.buildNotice(), l.committedBytes)
 	target.recordEntries(&target.tail, write, l.env.Clock.Now())
-	target.lastForwardedIndex = write.extent.Last
+	target.lastForwardedIndex, target.isPollOvertaken = write.extent.Last, target.pollCounter != 0
+}
+
+// discardOvertakenPoll precedes a reply of f. A forwarded write or a repair has the counter of the last poll, but may arrive
+// before that and before the direct writes that the network still holds. Its reply must not show them as lost.
+func (l *Log) discardOvertakenPoll(f *follower, reply *replogpb.WriteReply) {
+	mayBeEarly := f.isPollOvertaken || reply.RepairWindowBytes > 0
+	if mayBeEarly && f.pollCounter != 0 && reply.Counter >= f.pollCounter && l.env.Network.MeasureDelivery(f.member.Name).IsHolding(platform.ClassData) {
+		f.pollCounter = 0
+	}
+	f.isPollOvertaken = f.isPollOvertaken && reply.Counter < f.pollCounter
 }
 
 // rewindForwardedWrites treats the forwarded writes in flight as lost, because their forwarder may have left or lost them.

@@ -1,11 +1,13 @@
 package replog
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/internal/node/dataplane/replog/manifest"
 	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
 	"furrow.example/furrow/internal/platform/sim"
 )
@@ -132,4 +134,26 @@ func TestWriteThatTheForwarderLosesIsRepeatedToBothFollowers(t *testing.T) {
 		return false
 	})
 	c.waitUntil(maxTransferAllowance/2, "the lost entry is committed", func() bool { return lostIndex > 0 && owner.commitIndex >= lostIndex })
+}
+
+func TestForwardedWriteThatOvertakesAPollShowsNoLoss(t *testing.T) {
+	t.Parallel()
+	c, owner := startLog(t, 5, 1)
+	log := owner.log
+	forwarder, target := log.followers[0], log.followers[1]
+	owner.commitEntries(1, backlogEntryBytes)
+	owner.appendEntries(4, backlogEntryBytes)
+	c.RunFor(testRoundTrip / 4)
+	require.NotEmpty(t, target.tail.writes)
+	log.sendPoll(target)
+	owner.appendEntries(1, backlogEntryBytes)
+	log.sendChainedTail(forwarder, target)
+	require.NotZero(t, target.lastForwardedIndex)
+
+	// The reply to the forwarded write, which has arrived first.
+	holdings := manifest.Holdings{FirstIndex: 1, Extents: slices.Clone(target.held)}
+	holdings.Extents.Add(manifest.Extent{Epoch: log.epoch, First: log.lastIndex, Last: log.lastIndex})
+	log.handleWriteReply(target.member, &replogpb.WriteReply{Counter: log.counter, Holdings: holdings.Encode()})
+	require.True(t, log.allowsForwarding(target))
+	owner.waitUntilCommitted(5 * time.Second)
 }

@@ -66,6 +66,7 @@ func (l *Log) handleWriteReply(from ident.Member, reply *replogpb.WriteReply) {
 	l.peers.noteAnswer(from.Name)
 	if f := findByName(l.listRequiredFollowers(), from.Name); f != nil && f.member == from && reply.Counter >= f.joinCounter {
 		previousLossTime := f.lossTime
+		l.discardOvertakenPoll(f, reply)
 		f.recordReply(holdings, reply, l.env.Clock.Now())
 		if f.lossTime != previousLossTime {
 			l.rewindForwardedWrites() // f has not passed on what it never received.
