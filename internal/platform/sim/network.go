@@ -227,7 +227,15 @@ func (n *network) InboxDelay() time.Duration               { return n.getCarrier
 func (n *network) CountTransferredBytes() (sent, received int64) {
 	return n.getCarrier().CountTransferredBytes()
 }
-func (n *network) MeasureUplink() platform.Uplink { return n.getCarrier().MeasureUplink() }
+
+func (n *network) MeasureUplink() platform.Uplink {
+	uplink := n.getCarrier().MeasureUplink()
+	if n.world.ReportsSaturation {
+		uplink.Outbound.IsSaturated, uplink.Inbound.IsSaturated = true, true
+	}
+	return uplink
+}
+
 func (n *network) MeasureDelivery(name string) platform.Delivery {
 	return n.getCarrier().MeasureDelivery(name)
 }

@@ -22,6 +22,8 @@ type World struct {
 	Mesh *mesh.Mesh
 	// CongestionChance is the probability that a call of IsCongested returns true although the path is not congested.
 	CongestionChance float64
+	// ReportsSaturation makes every link count as saturated in both directions, and delays no message.
+	ReportsSaturation bool
 	// Random is the source of all randomness in the run.
 	Random *rand.Rand
 	// Intercept, if set, sees each message when it is sent, and drops it by returning false. It must not start or

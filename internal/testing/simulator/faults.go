@@ -102,6 +102,7 @@ func (f *faultInjector) runRound(duration time.Duration, budget faultBudget) {
 	f.targetEvent, f.targetCount = drawElement(random, f.eventChoices...), random.IntN(6)
 	f.isActive, f.stepFaultChance = true, drawElement(random, 0, 0.01, 0.05)
 	f.world.CongestionChance = drawElement(random, 0, 0, 0.3, 0.3, 1)
+	f.world.ReportsSaturation = f.world.CongestionChance > 0
 	meanInterval := drawElement(random, 300*time.Millisecond, time.Second, 2*time.Second)
 	for end := f.world.Now() + duration; f.world.Now() < end; f.world.RunFor(f.world.DrawDuration(2 * meanInterval)) {
 		for range 2 {
@@ -121,7 +122,7 @@ func (f *faultInjector) runRound(duration time.Duration, budget faultBudget) {
 	}
 	f.cluster.events.logger.Info("FAULTS END")
 	f.world.Heal()
-	f.world.Link, f.world.CongestionChance = f.link, 0
+	f.world.Link, f.world.CongestionChance, f.world.ReportsSaturation = f.link, 0, false
 	for _, host := range f.world.Hosts() {
 		host.SyncDelay, host.MessageTime = 10*time.Millisecond, 0
 		host.Resume()

@@ -17,8 +17,9 @@ const (
 	meshFullWindowCount = 10
 	// The link counts as full until fullLinkMemory has passed without such a window.
 	fullLinkMemory = 5 * time.Second
-	// It becomes busy when its mean rate over busyTimeConstant is busyShare of its capacity, and it is slower than others, saturated, or has been full
-	// for minFullDuration, which a failover does not cause. It stays so for busyLinkMemory after the last time above idleShare,
+	// It becomes busy when its mean rate over busyTimeConstant is busyShare of its capacity, and it is slower than others or has been full
+	// for minFullDuration, which a failover does not cause. A saturated link needs only idleShare.
+	// It stays so for busyLinkMemory after the last time above idleShare,
 	// and its capacity is forgotten after capacityMemory.
 	busyTimeConstant     = 10 * time.Second
 	busyShare, idleShare = 0.6, 0.4
@@ -184,8 +185,8 @@ func (l *linkMeter) reviewUse() {
 	if share >= idleShare {
 		l.busyTime = now
 	}
-	isLasting := l.isSaturated || l.fullTime-l.fullStartTime >= l.first.scale.ScaleInterval(minFullDuration)
-	isLastingOverload := report.IsFull() && isLasting && share >= busyShare
+	isLasting := l.fullTime-l.fullStartTime >= l.first.scale.ScaleInterval(minFullDuration)
+	isLastingOverload := report.IsFull() && (isLasting && share >= busyShare || l.isSaturated && share >= idleShare)
 	report.IsBusy = report.CapacityKiBPerSecond > 0 && (isLastingOverload || report.IsBusy && now-l.busyTime < busyLinkMemory)
 	if now-max(l.busyTime, l.fullTime) > capacityMemory {
 		*report = controlstate.LinkReport{Node: report.Node}

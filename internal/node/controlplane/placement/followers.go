@@ -214,14 +214,14 @@ func (c *followerChoice) findSubstitute(task ident.TaskID, isReplacement bool) *
 }
 
 // lacksHeadroom reports whether the named node should hold no copy of task without another role in it: because its link is busy, and
-// either slower than others, or needed for the roles that only its kind of node can have.
+// slower than others, full of what it receives, or needed for the roles that only its kind of node can have.
 func lacksHeadroom(state *controlstate.State, task ident.TaskID, name string) bool {
 	if !state.LinkReport(name).IsBusy {
 		return false
 	}
 	node, _ := state.Node(name)
 	stage := FindStage(state, task)
-	return state.LinkReport(name).IsSlower || isEligible(node, stage) && NewPlanner(state, nil).lacksHeadroom(stage)
+	return state.LinkReport(name).IsSlower || state.LinkReport(name).IsDownlinkFull || isEligible(node, stage) && NewPlanner(state, nil).lacksHeadroom(stage)
 }
 
 // isOverloaded keeps a node that sheds its tasks from remaining a follower of them all.

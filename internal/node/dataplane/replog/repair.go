@@ -118,6 +118,11 @@ func (l *Log) advanceRepair() {
 			return
 		}
 		l.expireRepairWrites()
+		if l.mayAwaitTrim() {
+			l.service.repairs.remove(l)
+			l.alarm.FireWithin(repairTimeout)
+			return
+		}
 		l.service.repairs.update(l, l.countCopies())
 		return
 	}

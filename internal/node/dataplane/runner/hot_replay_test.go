@@ -194,23 +194,24 @@ func TestNewStandbyOfALongReplayGetsAFreshSnapshotInsteadOfARepair(t *testing.T)
 	f.requireResults()
 }
 
+func (f *fixture) setSyncDelay(delay time.Duration) {
+	for _, host := range f.World.Hosts() {
+		host.SyncDelay = delay
+	}
+}
+
 func TestStandbyIsColdWhileItsTaskHasABacklog(t *testing.T) {
 	t.Parallel()
 	f := startHotChain(t)
 	events := f.countEvents()
-	setSyncDelay := func(delay time.Duration) {
-		for _, host := range f.World.Hosts() {
-			host.SyncDelay = delay
-		}
-	}
-	setSyncDelay(300 * time.Millisecond)
+	f.setSyncDelay(300 * time.Millisecond)
 	f.publish(1000, 16_000)
 	f.waitUntil("the standby yields", func() bool { return events["standby yields to an overloaded owner"] == 1 })
 	f.replayCount = 0
 	f.World.RunFor(3 * time.Second)
 	require.Zero(t, f.replayCount)
 
-	setSyncDelay(time.Millisecond)
+	f.setSyncDelay(time.Millisecond)
 	f.requireResults()
 	f.waitUntil("the standby is hot again", func() bool { return events["standby is hot"] > 0 })
 	f.failOver(f.middle)
