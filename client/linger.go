@@ -7,7 +7,7 @@ import (
 )
 
 // Each request costs about 14 packets for every stage that its messages pass, however few they are, because the stages keep
-// a batch together. So a steady stream of small messages is sent at most once per round trip.
+// a batch together. So a steady stream of small messages is sent at most once per round trip, unless its pipeline is realtime.
 const (
 	// A shorter round trip belongs to a wired network, where packets are cheap.
 	minLingerInterval = 4 * time.Millisecond

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/ident"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
@@ -198,7 +199,7 @@ func (q *partitionProducer) waitForBatch(ctx context.Context, attempt *streamAtt
 		}
 		unsent = allowed[min(sentSequence-q.stored.sequence, uint64(len(allowed))):]
 		return len(unsent) > 0 && !q.producer.awaitsRepetition() && q.isWithinWindow(unsent[0]) && !q.wouldLeaveGap(sentSequence) &&
-			!upload.isWaiting(unsent[0], sentSequence+1) && !q.shouldLinger(unsent[0])
+			!upload.isWaiting(unsent[0], sentSequence+1) && (attempt.priority == ident.PriorityRealtime || !q.shouldLinger(unsent[0]))
 	}
 	if !q.sendable.waitUntil(ctx, &q.producer.mutex, hasUnsent) {
 		return nil

@@ -13,6 +13,9 @@ import (
 	"furrow.example/furrow/internal/platform"
 )
 
+// maxSharedSyncDelay is how long the mark of a node that keeps writing waits for another fsync of its observer.
+const maxSharedSyncDelay = markInterval / 20
+
 // Service records this node's marks, stores those of other nodes, and verifies restarted nodes.
 type Service struct {
 	env platform.Env
@@ -32,10 +35,12 @@ func (s *Service) handleEnvelope(from ident.Member, envelope *diskmarkpb.Envelop
 	case *diskmarkpb.Envelope_StoreCounter:
 		mark := &diskmarkpb.Mark{Incarnation: from.Incarnation, Counter: body.StoreCounter, StartCount: envelope.StartCount}
 		storeMark(s.env.Store, from.Disk, mark)
+		if envelope.SkipsReply {
+			s.env.Store.SyncWithin(maxSharedSyncDelay, func() {})
+			return
+		}
 		s.env.Store.Sync(func() {
-			if !envelope.SkipsReply {
-				sendEnvelope(s.env, from.Name, &diskmarkpb.Envelope{Body: &diskmarkpb.Envelope_Stored{Stored: mark}})
-			}
+			sendEnvelope(s.env, from.Name, &diskmarkpb.Envelope{Body: &diskmarkpb.Envelope_Stored{Stored: mark}})
 		})
 	case *diskmarkpb.Envelope_Stored:
 		s.handleStored(from, body.Stored)
