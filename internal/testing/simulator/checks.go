@@ -9,6 +9,7 @@ import (
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
+	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
@@ -47,10 +48,17 @@ func hasDamagedEntry(disk *sim.DiskImage) bool {
 	return false
 }
 
+// containsAnyMarker also finds one that spans two fragments of a record.
 func containsAnyMarker(disk *sim.DiskImage, markers [][]byte) bool {
+	const maxMarkerBytes = 64
 	for _, stream := range disk.ListStreams(platform.SpaceEntries) {
+		var nextFragmentStart []byte
 		for _, index := range slices.Backward(disk.ListIndexes(stream)) {
 			value, _ := disk.Get(stream, index)
+			if entry := new(steplogpb.Entry); len(value) > 0 && entry.UnmarshalVT(value) == nil && entry.GetFragment() != nil {
+				data := entry.GetFragment().Data
+				value, nextFragmentStart = slices.Concat(data, nextFragmentStart), data[:min(len(data), maxMarkerBytes)]
+			}
 			if slices.ContainsFunc(markers, func(marker []byte) bool { return bytes.Contains(value, marker) }) {
 				return true
 			}
