@@ -15,15 +15,18 @@ const (
 	maxCoalescingDelay     = time.Millisecond
 	// Below minCoalescingDelay the path is wired, and a timer costs more than a packet.
 	minCoalescingDelay = 50 * time.Microsecond
+	// firstPacketOverheadBytes covers the headers of QUIC, HTTP/3 and Connect, and an ACK frame.
+	firstPacketOverheadBytes = 72
 )
 
-// delayPackets precedes a write to a stream of the connection.
-func (c *Conn) delayPackets() {
+// delayPackets precedes a write to a stream of the connection. It reports false on a wired path.
+func (c *Conn) delayPackets() (isRadio bool) {
 	delay := min(c.ConnectionStats().MinRTT/coalescingDelayDivisor, maxCoalescingDelay)
 	// The connection may send for at least as long between two delays.
 	if now := monotime.Now(); delay >= minCoalescingDelay && now.Sub(monotime.Time(c.coalescedUntil.Load())) > delay {
 		c.coalescedUntil.Store(int64(now.Add(delay)))
 	}
+	return delay >= minCoalescingDelay
 }
 
 type coalescingWriter struct {
@@ -31,9 +34,18 @@ type coalescingWriter struct {
 	conn *Conn
 }
 
+// Write divides data, because quic-go buffers only the writes that fit in a packet. It would send the frame header before a
+// larger one in a packet of its own.
 func (w coalescingWriter) Write(data []byte) (int, error) {
-	w.conn.delayPackets()
-	return w.Writer.Write(data)
+	headBytes := max(minPacketBytes, int(w.conn.controller.packetBytes.Load())) - firstPacketOverheadBytes
+	if !w.conn.delayPackets() || len(data) <= headBytes {
+		return w.Writer.Write(data)
+	}
+	if count, err := w.Writer.Write(data[:headBytes]); err != nil {
+		return count, err
+	}
+	count, err := w.Writer.Write(data[headBytes:])
+	return headBytes + count, err
 }
 
 type coalescingResponseWriter struct {

@@ -110,3 +110,16 @@ func TestProbesFollowTheTimeScale(t *testing.T) {
 		require.Less(t, sentCount, 40)
 	})
 }
+
+func TestFrameHeadersOfALargeMessageNeedNoPacket(t *testing.T) {
+	const messageCount = 100
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		stream := f.openStream(t)
+		require.NoError(t, exchangeMessage(stream, 1<<20))
+		f.path.TakeCounts()
+		for range messageCount {
+			require.NoError(t, exchangeMessage(stream, 4096))
+		}
+		require.Less(t, f.path.TakeCounts().SentCount, 580, "with a packet for the frame headers the count is about 630")
+	})
+}
