@@ -14,7 +14,7 @@ var scarcityCatalog = []defect{{
 		},
 		{
 			file:     "internal/network/congestion/budget.go",
-			original: "return max(scale.ComputeProbeInterval(roundTripTime, silence-timeout), b.fullTime.Sub(now)-timeout)",
+			original: "return max(scale.ComputeProbeInterval(roundTripTime, scale.ScaleInterval(silence-timeout)), b.fullTime.Sub(now)-timeout)",
 			mutated:  "return min(timeout, roundTripTime/3)",
 		},
 		{
