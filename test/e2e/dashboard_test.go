@@ -77,6 +77,24 @@ func TestDashboardOfRealCluster(t *testing.T) {
 	b.waitForText("#source", "^as seen by "+otherNode)
 }
 
+func TestDashboardShowsWatermarksAndExpiredCounts(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.runCommand("{name: totals, stages: [{name: total, handler: identity, window: {size: 1m, allowed_lateness: 0s, idle_timeout: 1s}}]}", "pipeline", "submit", "-")
+	c.runCommand("a\n", "publish", "totals", "--event-time", "2020-05-04T11:00:00Z")
+	c.runCommand(fmt.Sprintf("{name: commands, stages: [{name: actuate, command: [python3, %q], ttl: 2s}]}", c.writeFile("actuate.py", slowProgram)), "pipeline", "submit", "-")
+	c.waitUntilHealthy("commands")
+	c.runCommand("slow\nstale\n", "publish", "commands")
+
+	b := startBrowser(t)
+	b.runActions(chromedp.Navigate("file://" + c.getPath("dashboard.html")))
+	b.waitForText("#summary", "Reachable")
+	b.selectPipeline("totals")
+	b.waitForText(".reason", `closed up to 2020-05-04T11:0\d:\d\dZ · held by .+, unchanged for`)
+	b.selectPipeline("commands")
+	b.waitForText(".reason", "^1 input skipped by the ttl$")
+}
+
 // publishTilesContinuously publishes one generated image per interval until the test ends.
 func (c *cluster) publishTilesContinuously(pipeline string, interval time.Duration) {
 	ctx := c.t.Context()

@@ -56,6 +56,15 @@ export const formatIfKnown = (value, format) => (value === undefined ? "–" : f
 
 export const joinNotes = (...notes) => notes.filter(Boolean).join(" · ");
 
+/** Returns what the window, join or ttl of a task has done, or "". */
+export function formatTimeNotes({ watermark, expiredCount }) {
+  const closedTime = watermark?.closedUnixNs && new Date(watermark.closedUnixNs / 1e6).toISOString().replace(/\.\d+/, "");
+  return joinNotes(
+    watermark && (closedTime ? `closed up to ${closedTime}` : "nothing closed yet"),
+    watermark?.holder && `held by ${watermark.holder}, unchanged for ${formatDuration(watermark.heldMs)}`,
+    expiredCount && `${formatQuantity(expiredCount, "input")} skipped by the ttl`);
+}
+
 export const isLive = (node) => !["down", "absent", "silent", "unknown"].includes(node.status);
 
 /** Returns text such as "2 down · 1 silent". */

@@ -1,7 +1,7 @@
 // The tasks of a stage with placement: per_node.
 
 import { createElement } from "./dom.js";
-import { classifyHealth, classifyState, formatCount, hasProblem, joinNotes } from "./format.js";
+import { classifyHealth, classifyState, formatCount, formatTimeNotes, hasProblem, joinNotes } from "./format.js";
 
 const COLUMNS = ["State", "Revision", "Inputs", "Backlog", "To upload"];
 
@@ -16,9 +16,9 @@ export function renderPerNodeStage({ stage, taskCounts = {}, backlogCount = 0, s
       tasks.map(renderNodeTask)));
 }
 
-function renderNodeTask({ node, state, reason, revision, inputCount = 0, backlogCount = 0, spooledOutputCount = 0, health }) {
+function renderNodeTask({ node, state, reason, revision, inputCount = 0, backlogCount = 0, spooledOutputCount = 0, health, ...task }) {
   const cells = [createElement("span", { class: "badge" }, state), revision, ...[inputCount, backlogCount, spooledOutputCount].map((count) => formatCount(count))];
-  const explanation = reason ?? health.cause;
+  const explanation = joinNotes(reason ?? health.cause, formatTimeNotes(task));
   return createElement("tbody", { class: hasProblem(health) ? classifyHealth(health) : classifyState(state) },
     createElement("tr", {},
       createElement("td", { class: "name" }, node),

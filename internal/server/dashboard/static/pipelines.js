@@ -2,7 +2,7 @@
 
 import { createElement } from "./dom.js";
 import {
-  classifyHealth, classifyState, formatBytes, formatCount, formatIfKnown, formatInputRate, formatLag, formatQuantity, hasProblem, joinNotes,
+  classifyHealth, classifyState, formatBytes, formatCount, formatIfKnown, formatInputRate, formatLag, formatQuantity, formatTimeNotes, hasProblem, joinNotes,
 } from "./format.js";
 import { renderGraph } from "./graph.js";
 import { renderPerNodeStage } from "./per_node.js";
@@ -74,7 +74,7 @@ function renderTask(task) {
   const [state, severity] = hasProblem(task.health) && task.state === "running"
     ? [task.health.state, classifyHealth(task.health)]
     : [task.state, classifyState(task.state)];
-  const reason = task.reason ?? task.health.cause;
+  const reason = joinNotes(task.reason ?? task.health.cause, formatTimeNotes(task));
   const cells = [
     createElement("span", { class: "badge" }, state),
     task.node ?? "–",
