@@ -80,6 +80,9 @@ func (l *linkMeter) addSample(own *controlstate.Node, taken sample, answeredLag 
 	if (answeredLag > threshold || link.Inbound.IsFull || link.Outbound.IsFull) && platform.GetExcessQueueDelay(l.env.Network) <= 0 && l.env.Network.InboxDelay() < threshold/2 {
 		l.laggingCount++
 	}
+	if taken.lossRate >= maxLossRateOfLoad { // The rate of a lossy link is not its capacity.
+		l.laggingCount = 0
+	}
 	if l.sampleCount++; time.Duration(l.sampleCount)*sampleInterval >= taken.scale.ScaleInterval(samplesPerWindow*sampleInterval) {
 		l.finishWindow(own, taken)
 	}
