@@ -20,9 +20,10 @@ const (
 	maxBatchBytes = 16 << 10
 	// maxQueueBytes bounds the requests that wait for a batch, and separately those that a node waits for.
 	maxQueueBytes = 8 << 20
-	// At maxCommandsInFlight or maxBytesInFlight, requests accumulate into batches. A failover is exempt.
+	// At maxCommandsInFlight, or at the bytes that the link sends to all voters in a round trip, requests accumulate into batches.
+	// minWindowBytes applies to a slow link, and to reports. A failover is exempt.
 	maxCommandsInFlight = 4
-	maxBytesInFlight    = 2 << 10
+	minWindowBytes      = 2 << 10
 
 	// The limits of one configuration. Only a barrier frees consensus instances and deduplication records.
 	maxEpochInstances = 2048
@@ -111,20 +112,21 @@ func (b *batcher) flushRequests() {
 		for !queue.isEmpty() && now >= queue.requests[0].deadline {
 			delete(b.requestIDs, queue.pop().ID)
 		}
-		for !queue.isEmpty() && !isStalled && (queue == &b.failovers || b.hasWindowCapacity()) {
+		for !queue.isEmpty() && !isStalled && (queue == &b.failovers || b.hasWindowCapacity(queue == &b.reports)) {
 			b.proposeBatch(queue.popBatch(maxBatchBytes))
 		}
 	}
 }
 
-func (b *batcher) hasWindowCapacity() bool {
+func (b *batcher) hasWindowCapacity(isReport bool) bool {
 	byteCount := 0
 	for _, command := range b.inFlight {
 		if !command.isFailover {
 			byteCount += len(command.payload)
 		}
 	}
-	return len(b.inFlight) < maxCommandsInFlight && byteCount < maxBytesInFlight
+	sendTime := b.env.Network.MeasureUplink().ComputeSendTime(int64(byteCount * (len(b.state.Voters()) - 1)))
+	return len(b.inFlight) < maxCommandsInFlight && (byteCount < minWindowBytes || !isReport && sendTime < b.env.Network.RoundTripTime(""))
 }
 
 func (b *batcher) proposeBatch(proposals []proposal) {

@@ -20,7 +20,7 @@ func (n *Network) sampleNodes(count int, hasSession bool, isEligible func(name s
 		node := nodes[(start+offset)%len(nodes)]
 		name := node.Member.Name
 		if node.Status == controlstate.NodeUp && name != n.env.Self.Name && isEligible(name) &&
-			n.Network.HasSession(name) == hasSession && n.Network.MeasureDelivery(name).Silence < n.TimeScale().FailureTimeout() {
+			n.HasSession(name) == hasSession && n.Network.MeasureDelivery(name).Silence < n.TimeScale().FailureTimeout() {
 			names = append(names, name)
 		}
 	}
