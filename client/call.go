@@ -131,9 +131,11 @@ func callMutationAtEpoch[Request, Response any](
 ) (*Response, error) {
 	var unknownOutcome error
 	wasRefused := false
-	for retries := (retrySchedule{client: c}); ; {
+	c.sharedProbe.addMutations(1)
+	defer c.sharedProbe.addMutations(-1)
+	for retries, isFirstAttempt := (retrySchedule{client: c}), true; ; isFirstAttempt = false {
 		var response *Response
-		node := c.probeNodes(ctx)
+		node := c.selectMutationNode(ctx, isFirstAttempt)
 		address, err := node.address, node.err
 		if err == nil {
 			if unknownOutcome == nil {

@@ -38,6 +38,7 @@ type Client struct {
 	revocations *revocationList
 	timeScale   sharedScale
 	location    location
+	sharedProbe sharedProbe
 	// hasProtocol4 is set once a node has accepted an upload in chunks.
 	hasProtocol4 atomic.Bool
 	// ownSocket is nil if the caller supplied Config.PacketConn.

@@ -79,6 +79,7 @@ type fakeNode struct {
 	radio   *radio.Radio
 
 	isDetached    atomic.Bool
+	probeCount    atomic.Int32
 	requestEpoch  uint64
 	isUnconfirmed bool
 	// onMutation receives the request_epoch of a pause, a drain or its cancellation.
@@ -153,6 +154,7 @@ func (c *fakeCluster) runLocked(action func()) {
 func (n *fakeNode) Discover(
 	context.Context, *connect.Request[furrowv1.DiscoverRequest],
 ) (*connect.Response[furrowv1.DiscoverResponse], error) {
+	n.probeCount.Add(1)
 	addresses := []string{n.nodes[0].address, n.nodes[1].address, n.nodes[2].address}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
