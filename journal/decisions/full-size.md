@@ -55,3 +55,15 @@ the manifest's 66 to 91 ms are the largest part. All of the 20 slowest samples o
 The tails of `dropout` and `two_thousand_nodes` are no shortage. Samples of 9 to 16 s end in `fence` or `notify`, and those of 30 to 41 s last as long as their fault, though the fault log gives their task a live replica.
 At 2,000 nodes, three costs grow with the fleet: the verdict's p99 is 2.7 s, and 7% of the fades cause a false failover; the control state takes 15% of all bytes and handshakes 12%; and the garbage collector takes a quarter of
 the CPU time of the profiled nodes.
+
+## Costs that grow with the fleet
+
+| Change | How we knew | Gain by itself |
+| --- | --- | --- |
+| All routes of a node share three relays that need a handshake, for the time between two checks. | We counted dials by their caller, on 400 simulated nodes of which a tenth leave each minute. Relay checks started 44% of them. A node that is out of range checks each of its 90 routes, and dialed three new nodes for each. | In 45 s, 6,968 dials instead of 11,022, of which 449 failed instead of 3,702. Most of the others are a standby's with its witnesses, and those of the relays. |
+| A snapshot is decoded part by part, and shares the unchanged definitions with the old state. | The median node had 103 MiB. The 25 largest, with 161 to 206 MiB, had all rejoined, and definitions are half of the state. | Not measured alone. Decoding 1,000 pipelines took 36 ms instead of 28 in one run. |
+| Above a live heap of 32 MiB, the allowed garbage grows twice as fast. | The profiled nodes held about 37 MiB, allocated 4.4 MB a second, and spent 27% of their CPU time in collections. | Not measured alone. At 40 MiB it computes to 32 MiB of garbage instead of 20. |
+| A voter's window of commands follows its link, and is at least the 2 KiB that it was. | Of a submission's 480 ms, 61 were the wait for that window, 150 consensus, 85 the three copies, and 170 the client's probe and call. | 300 submissions, 16 at a time, on 76 real nodes: 7.3 s instead of 8.5 and 9.0. |
+| Concurrent mutations of one client share a probe for 400 ms. | The same trace. | With the former: 6.7, 7.3 and 8.8 s on busy cores. The mean probe took 21 ms. |
+
+We had guessed that submissions were slow because of the fleet's size. They took as long on 76 nodes as on 2,000: with 16 at a time, their rate is set by round trips and fsyncs.
