@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -67,4 +68,21 @@ func TestInboxDelayIsTheAgeOfTheOldestRegularMessage(t *testing.T) {
 	require.Equal(t, 2*time.Second, box.MeasureRegularDelay())
 	box.dispatchMessages()
 	require.Zero(t, box.MeasureRegularDelay())
+}
+
+func TestHigherPrioritiesAreHandledFirstAndNoneStarves(t *testing.T) {
+	var handled []ident.Priority
+	box := New(&manualLoop{yieldTime: time.Hour}, func(message Message) { handled = append(handled, message.Priority) })
+	for _, priority := range []ident.Priority{ident.PriorityBulk, ident.PriorityNormal, ident.PriorityRealtime} {
+		for range 200 {
+			box.Push(Message{Priority: priority}, platform.ClassData)
+		}
+	}
+	box.dispatchMessages()
+	var counts [ident.PriorityCount]int
+	for _, priority := range handled[:161] {
+		counts[priority]++
+	}
+	require.Equal(t, [...]int{ident.PriorityRealtime: 142, ident.PriorityNormal: 9, ident.PriorityBulk: 10}, counts)
+	require.Len(t, handled, 600)
 }

@@ -56,7 +56,7 @@ func (s *Service) measureLinkRate() int64 { return s.measureLink().MaxBytesPerSe
 
 // HasSaturatedLink reports whether this node's uplink or the downlink of a follower has had no headroom for seconds.
 func (l *Log) HasSaturatedLink() bool {
-	return l.service.measureLink().Outbound.IsSaturated ||
+	return l.isAmongBulkBacklogs() || l.service.measureLink().Outbound.IsSaturated ||
 		slices.ContainsFunc(l.followers, func(f *follower) bool { return l.peers.get(f.member.Name).isDownlinkSaturated })
 }
 
@@ -74,10 +74,7 @@ func (s *Service) ExpectsTakeover(task ident.TaskID, health detector.Health) boo
 }
 
 // IsOverloaded reports whether the send window limits a log that this node follows, or has recently limited all logs of its owner.
-// Those do not limit a realtime log.
 func (s *Service) IsOverloaded(task ident.TaskID) bool {
 	record, found := s.control.State().Task(task)
-	now := s.env.Clock.Now()
-	return found && s.control.State().GetPriority(task.Pipeline()) != ident.PriorityRealtime && now-s.peers.get(record.Owner.Name).saturationTime < reviewRetryDelay ||
-		s.server.followedBacklogs.HasBacklog(task, now)
+	return found && s.hasSaturatedOwner(record) || s.server.followedBacklogs.HasBacklog(task, s.env.Clock.Now())
 }
