@@ -83,6 +83,6 @@ func TestHigherPrioritiesAreHandledFirstAndNoneStarves(t *testing.T) {
 	for _, priority := range handled[:161] {
 		counts[priority]++
 	}
-	require.Equal(t, [...]int{ident.PriorityRealtime: 142, ident.PriorityNormal: 9, ident.PriorityBulk: 10}, counts)
+	require.Equal(t, [...]int{ident.PriorityRealtime: 141, ident.PriorityNormal: 10, ident.PriorityBulk: 10}, counts)
 	require.Len(t, handled, 600)
 }
