@@ -1,6 +1,9 @@
 package congestion
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // maxClockDriftDivisor is the inverse of the largest relative drift of two monotonic clocks.
 const maxClockDriftDivisor = 10_000
@@ -31,10 +34,12 @@ type reverseDelay struct {
 	lastTime   time.Time
 	// discount is the part of excess that was taken from the last sample.
 	excess, discount time.Duration
+	// leastSample is the least round trip without any discount.
+	leastSample time.Duration
 }
 
-// measureExcess returns how much longer than the fastest one an acknowledgement has travelled.
-func (r *reverseDelay) measureExcess(sent Timestamp, now time.Time, roundTripTime time.Duration) time.Duration {
+// measureExcess updates how much longer than the fastest one an acknowledgement has travelled.
+func (r *reverseDelay) measureExcess(sent Timestamp, now time.Time, roundTripTime time.Duration) {
 	offset := NewTimestamp(now) - sent
 	change := time.Duration(int16(offset-r.lastOffset)) * time.Millisecond
 	r.excess = max(0, r.excess+change-now.Sub(r.lastTime)/maxClockDriftDivisor)
@@ -42,13 +47,21 @@ func (r *reverseDelay) measureExcess(sent Timestamp, now time.Time, roundTripTim
 		r.excess = 0
 	}
 	r.lastOffset, r.lastTime = offset, now
+}
+
+// limitExcess returns the excess, without what only a fast drift of the clocks can explain. That would be discounted until the
+// path had no length, and any real round trip would then count as a queue. The margin covers the jitter in leastSample.
+func (r *reverseDelay) limitExcess(sample, minRTT time.Duration) time.Duration {
+	r.leastSample = min(sample, max(cmp.Or(r.leastSample, sample), minRTT))
+	r.excess = min(r.excess, sample-r.leastSample*3/4)
 	return r.excess
 }
 
 // DiscountReverseDelay returns sample with at most as much queueing delay of the acknowledgement, which left at sent,
 // as the packet itself had. The targets are for delay in both directions, and hold unchanged when that is symmetric.
 func (p *Path) DiscountReverseDelay(sample time.Duration, sent Timestamp, now time.Time) time.Duration {
-	reverseExcess := p.reverse.measureExcess(sent, now, sample)
+	p.reverse.measureExcess(sent, now, sample)
+	reverseExcess := p.reverse.limitExcess(sample, p.baseline.minRTT)
 	forwardExcess := max(0, sample-reverseExcess-p.baseline.minRTT)
 	p.uplink.outboundQueue.recordSample(now, forwardExcess, p.uplink.capacity.peakRate)
 	p.uplink.inboundQueue.recordSample(now, reverseExcess, p.uplink.capacity.peakRate)

@@ -25,3 +25,15 @@ func TestSampleCountsAckDelayOnlyUpToThePacketsOwn(t *testing.T) {
 		require.InDelta(t, 2*oneWayDelay+test.expectedDelay, measureSample(test.packetDelay, test.ackDelay), float64(time.Millisecond), name)
 	}
 }
+
+func TestClockDriftIsNotTakenForAQueue(t *testing.T) {
+	const roundTripTime = 40 * time.Millisecond
+	path, now := NewUplink(time.Now()).NewPath(time.Now()), time.Now()
+	path.RecordHandshake(roundTripTime)
+	for peerTime := now; now.Sub(peerTime) < time.Second; peerTime = peerTime.Add(roundTripTime * 99 / 100) {
+		now = now.Add(roundTripTime)
+		path.RecordAck(now, packetBytes, path.DiscountReverseDelay(roundTripTime, NewTimestamp(peerTime), now), roundTripTime)
+		require.Zero(t, path.scavenger.jitter.lastDelay.Round(5*time.Millisecond))
+		require.GreaterOrEqual(t, path.GetMinRTT(), roundTripTime*3/4)
+	}
+}
