@@ -78,11 +78,12 @@ func (b *baseline) finishRound(now time.Time, sample time.Duration, roundLoad lo
 	if roundLoad == loadLight {
 		b.jitter += (min(sample-b.minRTT, b.minRTT/2) - b.jitter) / 16
 	}
-	if roundLoad != loadMinimum && roundLoad != loadNearMinimum {
+	switch {
+	case roundLoad != loadMinimum && roundLoad != loadNearMinimum:
 		b.smallWindowPeriod = period{}
-	} else if b.smallWindowPeriod.roundCount == 0 {
+	case b.smallWindowPeriod.roundCount == 0:
 		b.smallWindowPeriod = newPeriod(now, sample)
-	} else if b.smallWindowPeriod.addRound(now, longRebasePeriod) {
+	case b.smallWindowPeriod.addRound(now, longRebasePeriod):
 		finished := b.smallWindowPeriod
 		// Many senders behind one link have small windows too, so a lesser delay is taken for their queue.
 		if b.smallWindowPeriod = (period{}); finished.minRTT > 2*b.minRTT {
