@@ -71,6 +71,8 @@ func (m *Machine) AdvanceBatch() {
 	case admission.Wait:
 		if !m.needsReplay() && m.Throttle.IsBlocked() && m.admitCheckpoint(false) {
 			m.appendCheckpoint(&steplogpb.Record{}, retention.Snapshot{})
+		} else if batch.size.CanRequeue && m.mayCloseWindows() {
+			m.Watermarks.advanceWhileBlocked()
 		}
 	}
 }

@@ -97,7 +97,13 @@ func (m *Machine) Advance(requiresCheckpoint bool, mustEnd func() bool) {
 	case !m.Env.Pipeline.IsPaused && limit.ByteCount > 0 && !m.Appender.HasQueuedEntries():
 		m.Watermarks.advance(m.retries.count > 0)
 		m.startBatch(limit)
+	case m.mayCloseWindows():
+		m.Watermarks.advanceWhileBlocked()
 	}
+}
+
+func (m *Machine) mayCloseWindows() bool {
+	return m.Throttle.IsBlocked() && !m.Env.Pipeline.IsPaused && !m.Appender.HasQueuedEntries()
 }
 
 func (m *Machine) hasKeyedTimer() bool {

@@ -42,6 +42,8 @@ type Watermarks struct {
 	// These are monotonic. The task has accepted messages from listenTime to checkTime.
 	emitTime, listenTime, checkTime, storeTime time.Duration
 	hasStoredProducers                         bool
+	// blockedCheckTime is that of the last advanceWhileBlocked.
+	blockedCheckTime time.Duration
 }
 
 func newWatermarks(config *Config) *Watermarks {
@@ -114,6 +116,32 @@ func (w *Watermarks) advance(isRetrying bool) {
 	}
 }
 
+// advanceWhileBlocked logs the closed time that earlier inputs allow, because closing windows frees the disk. It follows no permit: the
+// inputs may be waiting, not idle.
+func (w *Watermarks) advanceWhileBlocked() {
+	if !w.isOperator() || !w.isNeeded() || w.Router.AwaitsMovedState() || w.schedule == nil || w.hasDueKey() {
+		return
+	}
+	w.Env.ScheduleAdvanceWithin(w.limits.GetInterval())
+	fleetTime, isConfirmed := w.readFleetTime()
+	inputs, now := w.combineInputs(fleetTime), w.Env.Clock.Now()
+	if !isConfirmed || inputs.IsPermit || now < w.blockedCheckTime+w.limits.GetInterval() {
+		return
+	}
+	w.blockedCheckTime = now
+	if risen := w.closer.Advance(inputs, w.getSettings(now, fleetTime)); risen != nil {
+		w.Env.ScheduleAdvance()
+		w.Appender.Append(&steplogpb.Record{Step: &steplogpb.Step{Watermarks: &steplogpb.Watermarks{ClosedTimes: []*steplogpb.ClosedTime{risen}}}})
+	}
+}
+
+func (w *Watermarks) getSettings(now time.Duration, fleetTime int64) watermark.Settings {
+	return watermark.Settings{
+		AllowedLateness: time.Duration(w.Env.GetStage().EventTime.GetAllowedLatenessMs()) * time.Millisecond, IdleTimeout: w.limits.IdleTimeout,
+		Now: now, FleetTime: fleetTime, HasMessages: w.HasWaitingMessages(),
+	}
+}
+
 // encodeProducers returns the table of producers if the log's copy is old, and otherwise nil.
 func (w *Watermarks) encodeProducers() *steplogpb.Watermarks {
 	if w.producers == nil || w.checkTime < w.storeTime+min(w.limits.IdleTimeout, time.Minute) {
@@ -132,10 +160,7 @@ func (w *Watermarks) computeOutput(step *steplogpb.Step, fleetTime int64) (outpu
 	if !w.isOperator() {
 		return inputs, true
 	}
-	settings := watermark.Settings{
-		AllowedLateness: time.Duration(w.Env.GetStage().EventTime.GetAllowedLatenessMs()) * time.Millisecond, IdleTimeout: w.limits.IdleTimeout,
-		Now: w.checkTime, FleetTime: fleetTime, HasMessages: w.HasWaitingMessages(),
-	}
+	settings := w.getSettings(w.checkTime, fleetTime)
 	if !w.hasDueKey() { // Otherwise a task that never catches up within an interval would send no watermark.
 		output, found = w.closer.GetOutput(inputs, settings), true
 	}
