@@ -32,6 +32,8 @@ const (
 // measured one. Only the best ratio of a round counts, because a queue delays every packet and jitter only some.
 type window struct {
 	size int
+	// idleSize, if above initialWindow, is the size to which the window returns while it limits no sender.
+	idleSize int
 
 	roundStart     time.Time
 	firstAckTime   time.Time
@@ -74,7 +76,7 @@ func (w *window) recordAck(now time.Time, roundTripTime time.Duration, delayRati
 		w.overflowTime = now
 	case !w.isLimited:
 		// What the window has measured becomes obsolete within about a second.
-		w.size += int(float64(initialWindow-w.size) * min(1, elapsed.Seconds()))
+		w.size += int(float64(max(initialWindow, w.idleSize)-w.size) * min(1, elapsed.Seconds()))
 	case w.bestDelayRatio >= 1:
 		w.scale(w.bestDelayRatio + additiveIncrease/float64(w.size))
 	default:
