@@ -15,6 +15,8 @@ const (
 	// minRelocationGain is what a change must save beyond the task's own load. Loads that vary by less cannot reverse it.
 	minRelocationGain      = costPerHop / 4
 	maxJointlyPlannedCount = 8
+	// secondLinkLoadFactor is the cost of a standby's load above MinLoad, if its cell is behind another one.
+	secondLinkLoadFactor = 8
 )
 
 // findHome returns the cell in which task should run, or "" if any will do. Until a pipeline has a home, its tasks join the first one.
@@ -49,6 +51,17 @@ func (p *Planner) rateStandbyDistance(home string, owner, node *controlstate.Nod
 	}
 	detour := rateDistance(p.state, home, node) - max(costPerHop-rateDistance(p.state, home, owner), 0)
 	return max(0, rateDistance(p.state, owner.GetCell(), node)-costPerHop) + max(0, detour)/2
+}
+
+// rateSecondLink keeps the standby of a busy task in a linked cell. A further link costs backhaul and latency for each message,
+// whereas a wide spread shortens the failover of a lost cell for each task, so the idle tasks are the ones to spread.
+func (p *Planner) rateSecondLink(task *controlstate.Task, owner, node *controlstate.Node) int {
+	survey, found := p.state.Survey(owner.GetCell())
+	isBehind := func(distance controlstate.Distance) bool { return distance.Cell == node.GetCell() }
+	if !found || !slices.ContainsFunc(survey.ListSeparateCells()[len(survey.ListLinkedCells()):], isBehind) {
+		return 0
+	}
+	return min(secondLinkLoadFactor*(task.Load()-controlstate.MinLoad), costPerHop)
 }
 
 // findSecondStandbyCell returns the home, unless the owner is too far from it to return after the next failover.

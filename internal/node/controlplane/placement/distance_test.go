@@ -115,3 +115,17 @@ func TestLoadWeighsMoreOnASlowerLink(t *testing.T) {
 		require.Equal(t, expected, weighLoad(c.state, newMember(index).Name, 100))
 	}
 }
+
+func TestOnlyABusyTaskMovesItsStandbyToALinkedCell(t *testing.T) {
+	t.Parallel()
+	c := newLineCluster()
+	task := c.assignRoles(producerTask, 3, Standbys{First: newMember(5).Name})
+	_, found := c.newPlanner().ChooseNearerStandbys(task, allowAll)
+	require.False(t, found)
+
+	c.applyOperation(controlstate.SetLoad{Task: task.ID, Epoch: task.Epoch, KiBPerSecond: 4 * controlstate.MinLoad})
+	task, _ = c.state.Task(task.ID)
+	standbys, found := c.newPlanner().ChooseNearerStandbys(task, allowAll)
+	require.True(t, found)
+	require.Contains(t, []string{"2", "4"}, c.getCell(standbys.First))
+}

@@ -92,7 +92,11 @@ func (p *Planner) newStandbySiteRater(
 	}
 	choice.origin = owner.GetCell()
 	return choice, func(node *controlstate.Node) rating {
-		return rating{conflict: costIf(p.state.CanFailTogether(owner, node), costStandbyOwnerCell), distance: p.rateStandbyDistance(home, owner, node)}
+		distance := p.rateStandbyDistance(home, owner, node)
+		if owner.GetCell() == home { // An owner elsewhere returns through its standby.
+			distance += p.rateSecondLink(task, owner, node)
+		}
+		return rating{conflict: costIf(p.state.CanFailTogether(owner, node), costStandbyOwnerCell), distance: distance}
 	}
 }
 
