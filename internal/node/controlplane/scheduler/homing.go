@@ -148,10 +148,19 @@ func (h *homer) reviewStandbys(planner *placement.Planner, task *controlstate.Ta
 		return false
 	}
 	standbys, found := planner.ChooseNearerStandbys(task, h.isSettled)
+	if found && standbys.First != task.Standby && h.hasAdjacentStandby(task) && h.meters.IsCellBusy() {
+		return false // The change would save only backhaul, and its copy would take airtime.
+	}
 	if found && h.admitChange(task, "") {
 		h.mover.submitOperation(newSetStandby(task, standbys), h.startChange(stay))
 	}
 	return found
+}
+
+func (h *homer) hasAdjacentStandby(task *controlstate.Task) bool {
+	owner, _ := h.state.Node(task.Owner.Name)
+	standby, found := h.state.Node(task.Standby)
+	return found && h.state.CountHops(owner.GetCell(), standby.GetCell()) == 1
 }
 
 func (h *homer) isSettled(name string) bool {
