@@ -103,7 +103,7 @@ func TestFullHopsOfAMeshAreReportedAndDegradeNoNode(t *testing.T) {
 			require.NoError(t, err)
 			require.Empty(t, listFullHops(describeRadio(e)))
 			e.SetLoadFactor(40)
-			e.World.RunFor(5 * time.Second)
+			e.World.RunFor(12 * time.Second) // Standbys first leave the distant cells.
 			utilizations := measureHops(e.World, 5*time.Second)
 			reported := listFullHops(describeRadio(e))
 			require.NotEmpty(t, reported)
