@@ -10,7 +10,6 @@ import (
 	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
 	"furrow.example/furrow/internal/platform/sim"
-	"furrow.example/furrow/internal/testing/knownbug"
 	"furrow.example/furrow/internal/testing/simulator"
 )
 
@@ -22,8 +21,7 @@ func startChainOnLink(t *testing.T, seed uint64, link sim.Link) *chain {
 
 func TestLargeMessagesOnEqualNarrowLinksDegradeNoNode(t *testing.T) {
 	t.Parallel()
-	degradedCount := 0
-	for seed := range uint64(10) { // About every second run shows the bug.
+	for seed := range uint64(10) {
 		c := startChainOnLink(t, seed+1, sim.Link{Delay: 60 * time.Millisecond, Jitter: 15 * time.Millisecond, Loss: 0.02, BytesPerSecond: 62_500, HasTransport: true})
 		eventCounts := c.countEvents()
 		messages := []gateway.Message{{Payload: make([]byte, 300<<10)}}
@@ -31,12 +29,9 @@ func TestLargeMessagesOnEqualNarrowLinksDegradeNoNode(t *testing.T) {
 			c.Node(c.getOwner(c.source)).Gateway.Publish(c.source, fmt.Sprint("large", index), 1, nil, messages, func(gateway.ProducerPosition, error) {})
 			c.World.RunFor(40 * time.Second)
 		}
-		if degradedCount += eventCounts["node degraded"]; eventCounts["node degraded"] > 0 { // The moves delay the messages.
-			c.waitUntil("all results arrive", func() bool { return len(c.consumer.Results) >= len(c.published)+3 })
-		}
+		require.Zero(t, eventCounts["node degraded"], "seed %d", seed+1)
 		require.Equal(t, len(c.published)+3, len(c.consumer.Results))
 	}
-	knownbug.ExpectFailure(t, "OTHER-38", degradedCount == 0)
 }
 
 func TestLongRoundTripKeepsTheWindowsOfAFastLink(t *testing.T) {

@@ -178,7 +178,7 @@ func (p *ProducerTable) expireUploads() {
 }
 
 // AdvanceUploads starts the uploads for which there is memory now, and logs what has arrived of one. It follows the steps,
-// which thus have priority in the send window.
+// which thus have priority in the send window, and it adds nothing to a standing queue.
 func (p *ProducerTable) AdvanceUploads() {
 	if len(p.waitingCalls) > 0 && p.hasStagingSpace(p.waitingCalls[0].Request.GetStageRange()) {
 		waiting := p.waitingCalls
@@ -188,7 +188,7 @@ func (p *ProducerTable) AdvanceUploads() {
 		}
 	}
 	logged := p.selectLoggedUpload()
-	for logged != nil && len(p.Appender.GetInputPrefix().Data) < len(logged.data) && p.Log.HasCapacity() && !p.Appender.HasQueuedEntries() {
+	for logged != nil && len(p.Appender.GetInputPrefix().Data) < len(logged.data) && p.Log.HasCapacity() && !p.Appender.HasQueuedEntries() && !p.Env.Budget.IsBehind() {
 		p.Log.AddLoad(int64(p.Appender.ExtendInputPrefix(logged.header, logged.data)))
 	}
 }

@@ -250,8 +250,6 @@ func (s *followerSelector) prepareChange(current []*follower, candidate ident.Me
 	s.deferralTime = cmp.Or(s.deferralTime, now)
 	isRequired := s.getCopyPurpose(current) == flowcontrol.PurposeRepair || now >= s.deferralTime+observationLifetime && s.repairs.isEmpty()
 	switch {
-	case !isRequired && s.isWithinLargeMessage():
-		s.reviewAlarm.FireWithin(scaleInterval(s.env, reviewDelay))
 	case !isRequired && budget.IsBehind():
 	case !s.hasAnsweredRecently(candidate.Name):
 		if mayProbe {
@@ -261,6 +259,8 @@ func (s *followerSelector) prepareChange(current []*follower, candidate ident.Me
 	case !s.witnesses.hearsWriteQuorum():
 		s.witnesses.probeMembers()
 		s.review = reviewProbing
+	case s.getCopyPurpose(current) != flowcontrol.PurposeRepair && s.isWithinLargeMessage():
+		s.reviewAlarm.FireWithin(scaleInterval(s.env, reviewDelay))
 	case isRequired && budget.AdmitRepair(platform.WorkFollowerChange), !isRequired && budget.AdmitOptional(platform.WorkFollowerChange):
 		return true
 	default:

@@ -1,9 +1,11 @@
 package runner
 
 import (
+	"slices"
 	"time"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/steplog"
 )
 
 // messageBoundaryTime is how long a task counts as between two large messages, at the base time scale. It exceeds the
@@ -27,5 +29,8 @@ func (t *ownedTask) IsWithinLargeMessage() bool {
 	if steps.CommitTime != 0 && t.Clock.Now()-steps.CommitTime < t.Network.TimeScale().ScaleInterval(messageBoundaryTime) {
 		return false
 	}
-	return steps.UncommittedCount > 0 || running.producers.HasActiveUpload() || t.inbox.HoldsLargeMessage()
+	return steps.UncommittedCount > 0 || running.producers.HasActiveUpload() || t.inbox.HoldsLargeMessage() ||
+		slices.ContainsFunc(t.Control.State().UpstreamTasks(t.ID), func(upstream ident.TaskID) bool {
+			return steplog.LocalReplica{Replicas: t.node.logs, Task: upstream}.EndsWithinMessage() // Another owner would need a copy of its own.
+		})
 }

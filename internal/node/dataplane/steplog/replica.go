@@ -70,6 +70,16 @@ func (r LocalReplica) hasFragment(index, epoch uint64, ordinal uint32) bool {
 	return err == nil && entry.GetFragment().GetOrdinal() == ordinal
 }
 
+// EndsWithinMessage reports whether the last committed entry has only a part of a large output or input.
+func (r LocalReplica) EndsWithinMessage() bool {
+	last, found := r.Replicas.ReadLocalCommitted(r.Task, r.CommitIndex())
+	if !found {
+		return false
+	}
+	entry, err := decodeEntry(last)
+	return err == nil && (entry.GetFragment() != nil && !entry.GetFragment().IsLast || entry.GetRecord().GetInputRange() != nil)
+}
+
 // CheckpointSummary describes a checkpoint without its snapshot.
 type CheckpointSummary struct {
 	// HasStep means that the checkpoint commits with a step, which is never replayed.

@@ -172,7 +172,10 @@ func (*Envelope_Deferral) isEnvelope_Message() {}
 type Echo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The monotonic time of the node that measures.
-	SendTimeNs    int64 `protobuf:"varint,1,opt,name=send_time_ns,json=sendTimeNs,proto3" json:"send_time_ns,omitempty"`
+	SendTimeNs int64 `protobuf:"varint,1,opt,name=send_time_ns,json=sendTimeNs,proto3" json:"send_time_ns,omitempty"`
+	// A probe measures the sender's uplink by the time that its padding takes. The reply has no padding.
+	IsRateProbe   bool   `protobuf:"varint,240,opt,name=is_rate_probe,json=isRateProbe,proto3" json:"is_rate_probe,omitempty"`
+	Padding       []byte `protobuf:"bytes,241,opt,name=padding,proto3" json:"padding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +217,20 @@ func (x *Echo) GetSendTimeNs() int64 {
 	return 0
 }
 
+func (x *Echo) GetIsRateProbe() bool {
+	if x != nil {
+		return x.IsRateProbe
+	}
+	return false
+}
+
+func (x *Echo) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
 // LagReport asks a peer to compare the sender's sustained lag with its own. It is a datagram, which bypasses those queues.
 type LagReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -228,6 +245,8 @@ type LagReport struct {
 	TransferRate uint64 `protobuf:"varint,5,opt,name=transfer_rate,json=transferRate,proto3" json:"transfer_rate,omitempty"`
 	// Set if the sender loses more packets than congestion explains.
 	HasPacketLoss bool `protobuf:"varint,6,opt,name=has_packet_loss,json=hasPacketLoss,proto3" json:"has_packet_loss,omitempty"`
+	// Replaces transfer_rate with has_packet_loss. On a narrow link, a node's own traffic can displace its heartbeats.
+	RateWithLoss  uint64 `protobuf:"varint,240,opt,name=rate_with_loss,json=rateWithLoss,proto3" json:"rate_with_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,6 +321,13 @@ func (x *LagReport) GetHasPacketLoss() bool {
 		return x.HasPacketLoss
 	}
 	return false
+}
+
+func (x *LagReport) GetRateWithLoss() uint64 {
+	if x != nil {
+		return x.RateWithLoss
+	}
+	return 0
 }
 
 // Vote tells a voter that a LagReport contradicts the recorded status of its node.
@@ -462,10 +488,12 @@ const file_furrow_degradation_v1_degradation_proto_rawDesc = "" +
 	"\x04vote\x18\x04 \x01(\v2\x1b.furrow.degradation.v1.VoteH\x00R\x04vote\x12M\n" +
 	"\x0estatus_request\x18\x05 \x01(\v2$.furrow.degradation.v1.StatusRequestH\x00R\rstatusRequest\x12=\n" +
 	"\bdeferral\x18d \x01(\v2\x1f.furrow.degradation.v1.DeferralH\x00R\bdeferralB\t\n" +
-	"\amessage\"(\n" +
+	"\amessage\"h\n" +
 	"\x04Echo\x12 \n" +
 	"\fsend_time_ns\x18\x01 \x01(\x03R\n" +
-	"sendTimeNs\"\xdb\x01\n" +
+	"sendTimeNs\x12#\n" +
+	"\ris_rate_probe\x18\xf0\x01 \x01(\bR\visRateProbe\x12\x19\n" +
+	"\apadding\x18\xf1\x01 \x01(\fR\apadding\"\x82\x02\n" +
 	"\tLagReport\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x15\n" +
 	"\x06lag_ms\x18\x02 \x01(\rR\x05lagMs\x12 \n" +
@@ -473,7 +501,8 @@ const file_furrow_degradation_v1_degradation_proto_rawDesc = "" +
 	"hasDiskLag\x12.\n" +
 	"\x13required_vote_count\x18\x04 \x01(\rR\x11requiredVoteCount\x12#\n" +
 	"\rtransfer_rate\x18\x05 \x01(\x04R\ftransferRate\x12&\n" +
-	"\x0fhas_packet_loss\x18\x06 \x01(\bR\rhasPacketLoss\"T\n" +
+	"\x0fhas_packet_loss\x18\x06 \x01(\bR\rhasPacketLoss\x12%\n" +
+	"\x0erate_with_loss\x18\xf0\x01 \x01(\x04R\frateWithLoss\"T\n" +
 	"\x04Vote\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x128\n" +
 	"\x06report\x18\x02 \x01(\v2 .furrow.degradation.v1.LagReportR\x06report\"J\n" +
