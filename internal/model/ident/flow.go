@@ -30,4 +30,6 @@ func (p Priority) GetRank() int {
 type Flow struct {
 	Task     TaskID
 	Priority Priority
+	// IsDelivery separates deliveries from the writes of the log, so that a reference to a committed entry waits for no later one.
+	IsDelivery bool
 }

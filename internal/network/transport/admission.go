@@ -65,7 +65,7 @@ func (p *peer) addQueuedBytes(delta int) {
 func (p *peer) hasDataBacklog(flow ident.Flow) bool {
 	own := p.lanes[laneData]
 	if flow.Task != 0 {
-		last := p.lastFlowMessages[flowKey{flow.Task, computeRank(flow.Priority, platform.ClassData)}]
+		last := p.lastFlowMessages[flowKey{flow.Task, computeRank(flow.Priority, platform.ClassData), flow.IsDelivery}]
 		if last == nil {
 			return false
 		}

@@ -77,8 +77,9 @@ func computeFlowLaneID(laneRank rank, index int) laneID {
 
 // flowKey identifies the messages that stay in order.
 type flowKey struct {
-	task ident.TaskID
-	rank rank
+	task       ident.TaskID
+	rank       rank
+	isDelivery bool
 }
 
 // addLane creates the sending end of a lane.
@@ -99,7 +100,7 @@ func (p *peer) selectLane(class platform.Class, flow ident.Flow, size int) (*lan
 	case class == platform.ClassUrgent:
 		return p.lanes[laneUrgent], flowKey{}
 	case flow.Task != 0:
-		key := flowKey{flow.Task, computeRank(flow.Priority, class)}
+		key := flowKey{flow.Task, computeRank(flow.Priority, class), flow.IsDelivery}
 		return p.selectFlowLane(key), key
 	default:
 		return p.lanes[selectFixedLane(class)], flowKey{}

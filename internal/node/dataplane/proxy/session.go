@@ -86,7 +86,9 @@ func (s *session) close() {
 }
 
 func (s *session) getFlow() ident.Flow {
-	return s.outbox.proxy.config.Control.State().GetFlow(s.outbox.task)
+	flow := s.outbox.proxy.config.Control.State().GetFlow(s.outbox.task)
+	flow.IsDelivery = flow != ident.Flow{}
+	return flow
 }
 
 func (s *session) getCredit() uint64 {

@@ -97,6 +97,9 @@ func (l *Log) replicateTail() {
 		if !f.isAwaited() {
 			f.progressTime = l.env.Clock.Now()
 		}
+		if l.uncommittedBytes > maxForwarderBytes { // The recovery waits for the end of a large record, which a chain reaches sooner.
+			f.urgentBytes = 0
+		}
 	}
 	forwarder, target := l.chooseForwarder()
 	if forwarder != nil {
