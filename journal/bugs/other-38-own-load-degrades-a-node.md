@@ -1,18 +1,26 @@
-# OTHER-38 (open): a node is degraded for the loss that its own traffic causes
+# OTHER-38: a node was degraded for the lag that its own traffic caused
 
 **Found by** an independent model tester, in the testbed and then in the simulator.
 
-**Symptom.** Five equal nodes have 500 kbit/s, a round trip of 120 ms and 2% loss, and no fade or fault. With one message of 300 KiB in 25 s, the source's owner is degraded
-twice in 46 s (`lag_ms=269 has_disk_lag=false transfer_rate=0`), and the source moves twice. The median latency of those messages is 99 s, and two miss the delivery deadline. The fleet also learns a
-fade timeout of 873 ms. With fades of 1 to 3 s and one power loss, the failover took 70 s, and four messages missed the deadline. `bbb3013` delivered fewer messages in both runs.
+**Symptom.** Five equal nodes have 500 kbit/s, a round trip of 120 ms and 2% loss, and no fade or fault. With one message of 300 KiB in 25 s, the source's owner was degraded
+twice in 46 s, and the source moved twice. The median latency of those messages was 99 s, and two missed the delivery deadline.
 
-**Cause,** by reading. A lag report with packet loss has no transfer rate (`judge.describeLag`), so peers cannot tell the overflow of the node's own queue from a bad radio.
+**Causes.** An idle peer voted because it assumed `minPeakRate`, 384 KiB/s, which it had never carried. The same assumption is what replaces a node with a slow link in a lightly
+loaded fleet, so it could not simply be removed. And a burst displaces a fifth of the heartbeats on such a link, while a report of loss had no transfer rate at all.
 
-**Sketch of a fix.** Report the transfer rate with the loss, and let a peer vote only if it has carried several times as much.
+**Fix.** A peer that has never sent three times the reported rate first measures its uplink with one padded echo (`rateProbe`), of at most 256 KiB and at doubling intervals.
+A report of loss has the highest rate of its episode.
 
-**That sketch is not enough.** In the test, none of the 39 reports has packet loss (at most 17% of the heartbeats are lost), and the saturated nodes report about
-50 kB/s. Idle peers vote because they assume `minPeakRate`, 384 KiB/s, which they have never carried. `taskHistory` ends the moves only after two degraded
-owners, as in the symptom. The same assumption is what replaces a node with a slow link in a lightly loaded fleet, so it cannot simply be removed: a peer needs a
-measurement of its own link, such as a short burst before it votes.
+| In the simulator | Runs with a degraded node: the test's cluster, 100 seeds | The same links with a client, 240 s, 24 seeds |
+| --- | --- | --- |
+| When it was found | About half | |
+| With a lane for each flow, without this fix | 4 | About 7 |
+| The probe, and the mean rate of an episode with loss | 1 | 2 |
+| **The probe, and its highest rate** | 1 | 0 |
 
-**Test.** `TestLargeMessagesOnEqualNarrowLinksDegradeNoNode` is the expected failure.
+The one run, seed 28, delivers all its messages in time. Its reports of loss have a third of the link's rate, which a peer has carried.
+
+The probe alone failed the test's second seed, through a report of loss. The gray faults `slow_link` and `lossy_link` degrade the same nodes as before. Their latency p99 was 1.6 to 3.2 s before and after
+with one faulty node, and with two lossy nodes 5 to 16 s before and 5 to 17 s after, on seven seeds.
+
+**Test.** `TestLargeMessagesOnEqualNarrowLinksDegradeNoNode`.
