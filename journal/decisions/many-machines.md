@@ -114,5 +114,6 @@ The pipelines that waited for a whole fault are not traced; with the random kill
 | --- | --- | --- | --- |
 | 40 machines, 18 pipelines, 2 minutes, to rehearse new scripts | `13f28801` | A zone that loses its disks; a power cut of all | All 10,543 messages arrived once and in order. `cluster status` took at most 8.6 s. |
 | 1,000 machines | `13f28801` | | Not started: at most 500 machines were available. |
+| 1,000 machines, 50 minutes later | `d420a61c` | | Not started, for the same reason. |
 
 The brief's test, with one node on each of 1,000 machines, has not run. It would also show whether the fixes of the first two limits hold at that size.
