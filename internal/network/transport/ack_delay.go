@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"furrow.example/furrow/internal/base/timescale"
-	"furrow.example/furrow/internal/model/ident"
 )
 
 // The sender of a packet states how long its ack may wait for a packet that can carry it. A long wait saves most packets
@@ -46,7 +45,7 @@ func (t *Transport) selectPromptAckDelay() ackDelayCode {
 // needsPromptAck reports whether the next span of l must not be late, may fill a window, or is likely to be lost. The first
 // data after an urgent message usually ends a failover.
 func (p *peer) needsPromptAck(l *lane, now time.Time) bool {
-	isUrgent := l.rank == rankUrgent || now.Sub(p.urgentTime) < timescale.BaseTimeout || l.id >= fixedLaneCount && l.priority == ident.PriorityRealtime
+	isUrgent := l.rank == rankUrgent || now.Sub(p.urgentTime) < timescale.BaseTimeout || l.isRealtimeFlow()
 	mayFillWindow := !p.path.IsLight() || p.queuedBytes > min(maxLazyQueuedBytes, p.path.WindowBytes()/2)
 	return isUrgent || mayFillWindow || len(l.repeats) > 0 || p.repetitionShare > maxLazyLossShare
 }

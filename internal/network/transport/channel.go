@@ -15,6 +15,9 @@ const (
 	channelTimeoutFactor = 3
 	// An ack may wait for up to channelAckDelayFactor times the queue delay.
 	channelAckDelayFactor = 2
+	// Trains to one peer are the queue delay apart, but at most maxTrainInterval. More than maxHeldBytes leave at once.
+	maxTrainInterval = 30 * time.Millisecond
+	maxHeldBytes     = 16 << 10
 )
 
 // SetSharedChannel implements platform.Network.
@@ -40,6 +43,23 @@ func (p *peer) recordChannelSample(now time.Time) {
 	if t := p.transport; t.channel != nil {
 		t.channel.RecordSample(now, t.TimeScale(), &p.path, p.latestRTT)
 	}
+}
+
+// isHeld reports whether the messages of l wait for others to the same peer, with which they then share one channel access.
+func (p *peer) isHeld(l *lane, now time.Time) bool {
+	t := p.transport
+	if t.channel == nil || now.Equal(p.trainTime) || l.rank == rankUrgent || l.isRealtimeFlow() {
+		return false
+	}
+	if p.queuedBytes-p.path.BytesInFlight() > maxHeldBytes || p.queuedBytes > p.path.WindowBytes()/2 {
+		return false // A delay would reduce the rate of the path.
+	}
+	endTime := p.trainTime.Add(min(t.MeasureChannelDelay(), maxTrainInterval))
+	if !now.Before(endTime) {
+		return false
+	}
+	t.scheduler.resumeTime = selectEarlier(t.scheduler.resumeTime, endTime)
+	return true
 }
 
 // isCopyUseful reports whether a redundant copy saves enough time.

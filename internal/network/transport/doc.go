@@ -11,6 +11,7 @@
 //   - Send puts a message in one of the peer's lanes, by class and flow (lane_table.go, admission.go, lane.go).
 //   - One scheduler cuts the lanes of all peers into packets, as windows and measured rates allow (scheduler.go, transmit.go).
 //   - It serves them by priority, and then in turn. Each priority keeps a least share (turns.go).
+//   - While a shared cell has a queue, the messages to one peer wait briefly for each other (channel.go).
 //   - The receiver reassembles the messages (receive.go, reassembly.go) and passes them to their handlers (package inbox).
 //   - It acknowledges ranges of packet numbers, in a packet that it sends anyway if there is one (ack.go, ack_delay.go).
 //   - A small reply gets no packet for its ack, because the probe of its request recovers it (deferral.go).

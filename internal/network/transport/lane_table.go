@@ -75,6 +75,10 @@ func computeFlowLaneID(laneRank rank, index int) laneID {
 	return fixedLaneCount + laneID(index*flowRankCount) + laneID(laneRank-1)
 }
 
+func (l *lane) isRealtimeFlow() bool {
+	return l.id >= fixedLaneCount && l.priority == ident.PriorityRealtime
+}
+
 // flowKey identifies the messages that stay in order.
 type flowKey struct {
 	task       ident.TaskID
