@@ -76,12 +76,12 @@ func TestNodeWithoutObserversChoosesThemAtItsNextHeartbeat(t *testing.T) {
 	fleet := startFleet(t, 1, 1, 1, fleettest.FieldRadio)
 	sender := newHeartbeatSender(fleet.Hosts()[0].Env(), fleet.Authority.State())
 	now := sender.env.Clock.Now()
-	sender.sendHeartbeat(now)
+	sender.sendHeartbeat(now, 0)
 	require.Empty(t, sender.observers)
 
 	fleet.AddNode()
 	sender.isChoiceStale = true
-	sender.sendHeartbeat(now + baseHeartbeatInterval)
+	sender.sendHeartbeat(now + baseHeartbeatInterval, 0)
 	require.Len(t, sender.observers, 1)
 }
 

@@ -14,6 +14,30 @@ const (
 	stallTimeoutFactor = 5
 )
 
+// A node whose tick was late asks its observers for ownStallFactor times that delay, up to maxOwnStallMargin, on top of its usual
+// timeout. The request lasts for ownStallLifetime. A short stall is the only warning of a long one, and lengthens a fade.
+const (
+	ownStallFactor    = 4
+	maxOwnStallMargin = time.Second
+	ownStallLifetime  = 5 * time.Second
+)
+
+// stallMargin is that addition.
+type stallMargin struct{ duration, endsAt time.Duration }
+
+func (m *stallMargin) addStall(delay, now time.Duration) {
+	if duration := min(ownStallFactor*delay, maxOwnStallMargin); duration >= m.getDuration(now)/2 {
+		*m = stallMargin{duration: max(duration, m.getDuration(now)*3/4), endsAt: now + ownStallLifetime}
+	}
+}
+
+func (m *stallMargin) getDuration(now time.Duration) time.Duration {
+	if now < m.endsAt {
+		return m.duration
+	}
+	return 0
+}
+
 // stallHistory holds the recent delays of this node's own ticks, longest first.
 //
 // A node that lacks CPU time sends its heartbeats late. The cause is usually common to many nodes, such as the recovery

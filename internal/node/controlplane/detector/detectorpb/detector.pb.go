@@ -281,7 +281,9 @@ type Heartbeat struct {
 	// The number of heartbeat intervals until the next heartbeat to this observer. Zero ends the observation.
 	ObserverCount uint32 `protobuf:"varint,1,opt,name=observer_count,json=observerCount,proto3" json:"observer_count,omitempty"`
 	// The present heartbeat interval of the sender, or zero for 25 ms. Zero below protocol version 4.
-	IntervalMs    uint32 `protobuf:"varint,100,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`
+	IntervalMs uint32 `protobuf:"varint,100,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`
+	// The failure timeout that the sender needs because its event loop has recently stalled, or zero. Zero below protocol version 4.
+	TimeoutMs     uint32 `protobuf:"varint,101,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -326,6 +328,13 @@ func (x *Heartbeat) GetObserverCount() uint32 {
 func (x *Heartbeat) GetIntervalMs() uint32 {
 	if x != nil {
 		return x.IntervalMs
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
 	}
 	return 0
 }
@@ -854,11 +863,13 @@ const file_furrow_detector_v1_detector_proto_rawDesc = "" +
 	"\x04fade\x18d \x01(\v2\x18.furrow.detector.v1.FadeH\x00R\x04fade\x12G\n" +
 	"\rprobe_request\x18e \x01(\v2 .furrow.detector.v1.ProbeRequestH\x00R\fprobeRequest\x12G\n" +
 	"\rroute_failure\x18f \x01(\v2 .furrow.detector.v1.RouteFailureH\x00R\frouteFailureB\t\n" +
-	"\amessage\"S\n" +
+	"\amessage\"r\n" +
 	"\tHeartbeat\x12%\n" +
 	"\x0eobserver_count\x18\x01 \x01(\rR\robserverCount\x12\x1f\n" +
 	"\vinterval_ms\x18d \x01(\rR\n" +
-	"intervalMs\"\xb0\x02\n" +
+	"intervalMs\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18e \x01(\rR\ttimeoutMs\"\xb0\x02\n" +
 	"\x06Report\x121\n" +
 	"\asuspect\x18\x01 \x01(\v2\x17.furrow.ident.v1.MemberR\asuspect\x12\x1d\n" +
 	"\n" +
