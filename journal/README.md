@@ -37,6 +37,7 @@ bug, named by its id where it has one. [Open leads](open-leads.md) are suspicion
 - [Delivery between tasks](decisions/delivery.md)
 - [Disk marks: resuming after a power loss without all replicas](decisions/disk-marks.md)
 - [Failover time](decisions/failover-time.md)
+- [The tail of the failover time](decisions/failover-tail.md)
 - [Failure detection](decisions/failure-detection.md)
 - [Delivery from a follower](decisions/follower-delivery.md)
 - [Hot standbys](decisions/hot-standby.md)

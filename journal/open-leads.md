@@ -13,10 +13,8 @@
 - On a starved host, `frames_16mib` [delivers no frame for up to 110 s](decisions/large-messages.md#measurements). In the one run whose logs were read, false failovers and planned moves kept interrupting the transfers.
 - After a restart of 1,000 nodes, the voters needed 10 to 22 s to hear each other. [Two changes](decisions/reactor.md#after-a-restart-of-a-large-fleet) address that, but were not run at that size.
 - In the simulator, all of `degraded_radio` without churn has a latency p99 of about 30 s, and needs over 30 s to drain; a third of it has 8 s. The cause is not traced.
-- With 1,000 nodes on 500 machines (`6afe2e6e`), `cluster status` gave no answer within 20 s during a partition and a restart. Two causes are possible. `callSelectedNode` abandons a call each time that its node is detached and another is not.
-  And if the voters do not answer, the node asks all others itself, 64 at a time, without a limit on the total time.
-- In the same run, voters [declared restarted nodes failed](decisions/local-verdicts.md#open-verdicts-after-a-restart-of-1000-nodes), and single pipelines stalled throughout a one-way partition.
-- In the same run, a voter was listed as absent for 50 s and was not replaced. It was up, but overloaded and 16 s behind. A slow voter that is neither down nor degraded stays a voter.
+- With 1,000 nodes on 500 machines (`6afe2e6e`), single pipelines stalled throughout a one-way partition of 50 nodes, each of which got its verdict. Three such partitions of 5 in 60 simulated nodes stalled none.
+- A failover during a planned move [can take over 2 s](decisions/failover-tail.md#what-remains) in the simulator.
 - With another random stream, `TestStandbyIsColdWhileItsTaskHasABacklog` timed out before the standby was hot again, and a subscription in
   `TestConsumerThatFirstSubscribesDuringAReplacementIsToldOnce` never opened. Both came from one unpublished version of the placement's sampling, and are not traced.
 - Removing a per-node stage holds its backlog even in range, 21 of 21,891 messages in one run. Renaming an MQTT source without `client_id` leaves the broker's backlog in the old session.

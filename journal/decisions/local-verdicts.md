@@ -216,13 +216,4 @@ The 20 slowest of 621 single losses on 96 real nodes, at two and a half times th
 The slowest samples of `narrowband`, 7.1 to 11.2 s in two runs, all had a second loss, a degraded link or a fade of 2 s on their path; the p90 was 4.1 and 4.8 s. On `degraded_radio` (p99 4.6 s), the slowest were
 new standbys of the busiest pipeline, which fetch their inputs at 5% loss, and second losses. Neither was improved.
 
-Not tried: a local verdict from three of four observers, which would reach nine in ten suspects of a dropout, but gives up the veto of a single observer; a new standby that fetches its missing entries at the suspicion;
-and renewing at once when a rival claim has passed an assigned successor, which today waits 2 s.
-
-## Open: verdicts after a restart of 1,000 nodes
-
-In a run on 500 machines, all nodes restarted. The quorum returned at 0 s, and the joins committed from 1 to 7 s. `restartSettleTime` ended at about 3 s, and the voters logged over 700 verdicts. No suspicion
-came with them, so we take them for audits that a new incarnation answered before its join. Tasks then moved to standbys instead of staying on their restarted owners, and each needed a repair. The settle time should
-last while many joins still arrive. That also delays every assignment, so it needs a measurement at that size.
-
-In the same run, single pipelines stalled throughout a one-way partition of 50 nodes. Each of those nodes got its verdict or was Down already. The stalls were not traced.
+[Later work](failover-tail.md) classifies the tail, accepts three of four observers, and shortens the suffix of a claim.

@@ -1,0 +1,77 @@
+# The tail of the failover time
+
+Status: built. The changes remove single causes. **No run has shown a lower p99 for single losses**, and the guard of `field_half` was not measured on a quiet host.
+
+## Classes
+
+3,058 simulated single losses on 60 nodes, one every 3 s, which is three times the churn of `field_half`. The shares are of all samples, for those above 700 ms.
+
+| Class | Share | Change |
+| --- | ---: | --- |
+| The consumer's stream moved | 1.24% | An error of the simulator's client, which lacked the spare stream and the drain of the real one. |
+| A late verdict | 0.78% | Mostly an observer that was lost or in a fade. Three of four now suffice. A standby also keeps its suspicion through its own fade, and observers open their sessions with it in advance. |
+| A fade of a follower or an upstream owner | 0.69% | None. |
+| A fade of the successor | 0.39% | None. |
+| The replay | 0.39% | A claim fetches 24 KiB of the log instead of 96, because the adoption waits for them: about 25 ms for a successor without a replica. |
+| A closed range, or a claim that was too low | 0.39% | The claim is repeated once. In a closed range, the standby proposes its assignment at its verdict. |
+| The first input, or its commit | 0.36% | None. |
+
+The fourth observer keeps its veto: a standby that lacks its report asks it to probe the suspect. Under packet loss, all four must still report.
+
+Rare samples of 3.2 and 15 s were assigned owners that a claim had passed, and that waited to renew. They now renew at once.
+Samples of 15 to 41 s in `two_thousand_nodes` came from the testbed, which did not follow a task whose expected epoch went to another node.
+
+## Results
+
+| Simulated; seeds 21 to 23, the same faults | Before: samples; p50 / p90 / p99, ms | After |
+| --- | --- | --- |
+| Single losses | 1,321; 516 / 617 / 867 | 1,356; 518 / 611 / 945 |
+| The p99 of each seed | 777, 825, 962 | 874, 795, 1,510 |
+
+The later code includes unrelated changes. Seeds 3 to 5 had a p99 of 806, 816 and 858 ms with part of the changes. Fades on the path, about 2.7% of these samples, set the p99 near 800 ms.
+The slowest samples of seed 23 were tasks in a planned move, or without a second standby.
+
+| False verdicts / fades; 60 detectors, 30 minutes | Field | Degraded | Narrowband |
+| --- | --- | --- | --- |
+| Four observers | 9 / 7,245 | 12 / 7,157 | 37 / 4,210 |
+| Three of four | 11 / 7,182 | 9 / 7,268 | 33 / 4,359 |
+
+`mass_loss` was not improved. Its simulated goodput is 0.33 to 0.37 on five seeds and 0.56 on a sixth; tasks that have lost all replicas or most witnesses limit it.
+
+## Stalls
+
+On busy hosts, most false failovers follow a stall of the suspect's process. A node whose tick was late now announces a longer timeout in its heartbeats: four times
+that delay, at most 1 s, for 5 s. A loss within those 5 s is detected later by as much.
+
+The only comparison on real processes ran on a host that was 95% busy, and two of three runs with the margin did not finish in their time limit. `field_half` for 75 s, with about 375 fades:
+
+| | p50 / p99, ms | False failovers | `double_loss`, p99 |
+| --- | --- | --- | --- |
+| Without, seeds 81 to 83 | 718 / 2,023; 711 / 2,091; 668 / 1,768 | 12; 20; 17 | 1,250; 965; 1,120 |
+| With, seed 83 | 657 / 1,355 | 2 | 904 |
+
+## Large fleets
+
+| Finding with 1,000 or 2,000 nodes | Change |
+| --- | --- |
+| After a power cut of all nodes, voters declared restarted nodes failed, and tasks moved to their standbys. | Voters await a node while one in 50 joins again within each 2 s. A task whose witnesses have mostly restarted stays on its owner. |
+| `cluster status` hung without a quorum. | The query has a deadline of about 7 s and replaces silent delegates. The client gives a repeated attempt 8 s. |
+| An overloaded voter was never replaced. | It is replaced after three missed probes, 5 s apart, unless over a quarter of the voters miss them. |
+| Successors sent 2,621 commands while the voters were slow. | From 100 nodes, a successor leaves its assignment to the voters for up to 10 s, while its predecessor stays failed. |
+| `routes have failed` was logged 13 times without a mesh, and delayed verdicts by 3 s. | A flat fleet needs one more node that hears the suspect for each 100 nodes. This has no test of its own. |
+
+None was run again at that size. Simulated restarts with slow CPUs, seed 1:
+
+| Nodes; CPU time of a message | Before: duration; moved tasks | After |
+| --- | --- | --- |
+| 80; 2 ms | 41 s; 92 of 400 | 23 s; 0 |
+| 160; 1.5 ms | With the first change alone, 38 s; 100 of 800 | 39 s; 2 |
+
+## What remains
+
+- An owner that fails while a planned move prepares is succeeded by the move's target, which may lack the log. That took 2.1 to 2.5 s in the simulator, although the displaced hot standby needs 0.65 s.
+  The successor, the upstream owners and the voters must all prefer the same node, so the record has to show whether the target is ready.
+- A new standby could fetch its missing entries at the suspicion: about 140 ms for 0.4% of the samples.
+- Control messages per moved task are unchanged. Each node gets about 13 broadcasts and 4 polls a second, so only fewer commands reduce them.
+- `scarce_cpu` misses its p99 of 5 s: 2,577 / 6,702 ms on eight shared cores (seed 25, 86 samples, no false failover). Its earlier sample of 30 s did not recur there, and is not traced.
+  On four shared cores, seeds 25 and 26 had a p50 of 38 and 20 s, with an overloaded testbed.
