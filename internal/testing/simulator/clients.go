@@ -71,6 +71,8 @@ type Producer struct {
 	OnAcknowledged func(gateway.Message)
 	// MaxInFlightCount, if not zero, limits the sent and unacknowledged messages, as the window of a real client does.
 	MaxInFlightCount int
+	// MaxRangeBytes, if not 0, slows the upload of a large payload.
+	MaxRangeBytes int
 
 	task     ident.TaskID
 	name     string
@@ -108,11 +110,21 @@ func (p *Producer) PublishMessage(message gateway.Message) {
 // PendingCount returns the number of messages that have not been acknowledged.
 func (p *Producer) PendingCount() int { return len(p.messages) - p.acknowledgedCount }
 
+func (p *Producer) limitRanges(message gateway.Message) []gateway.Message {
+	if payload := message.Payload; p.MaxRangeBytes > 0 && len(payload) >= minLargePaddingBytes {
+		message.Payload, message.Staged = nil, gateway.StagedPayload{Size: len(payload), Checksum: producerhash.ComputeChecksum(payload)}
+		message.ReadAt = func(offset int) ([]byte, error) {
+			return payload[offset:min(len(payload), offset+p.MaxRangeBytes)], nil
+		}
+	}
+	return []gateway.Message{message}
+}
+
 func (p *Producer) sendMessages() {
 	for p.sentCount < len(p.messages) && (p.MaxInFlightCount == 0 || p.sentCount < p.acknowledgedCount+p.MaxInFlightCount) {
 		index, previousHash := p.sentCount, p.hashes[p.sentCount]
 		p.sentCount++
-		cancel := p.node.Gateway.Publish(p.task, p.name, uint64(index+1), &previousHash, p.messages[index:index+1], func(_ gateway.ProducerPosition, err error) {
+		cancel := p.node.Gateway.Publish(p.task, p.name, uint64(index+1), &previousHash, p.limitRanges(p.messages[index]), func(_ gateway.ProducerPosition, err error) {
 			if err != nil {
 				p.LastError = err
 				return

@@ -17,17 +17,24 @@ const (
 	minLargePaddingBytes = 520_000
 	// rangeFaultChance is the probability that a message with a range of a payload triggers a fault on its sender or receiver.
 	rangeFaultChance = 0.01
+	// With ranges of slowRangeBytes, an upload has about 100 kB/s. Uploads, and faults at a range, are then slowUploadFactor times as rare.
+	slowRangeBytes, slowUploadFactor = 300, 6
 )
 
 // RunLargeMessageTrial is RunTrial with payloads that travel in ranges, and with faults in the middle of them.
-func RunLargeMessageTrial(seed uint64) TrialResult { return runLargeMessageTrial(seed, RadioLink) }
+func RunLargeMessageTrial(seed uint64) TrialResult { return runLargeMessageTrial(seed, RadioLink, 0) }
 
 // RunLargeMessageTrialOnTransport is RunLargeMessageTrial with the node's own transport, on links of 40 Mbit/s.
 func RunLargeMessageTrialOnTransport(seed uint64) TrialResult {
-	return runLargeMessageTrial(seed, sim.Link{Delay: RadioLink.Delay, Loss: RadioLink.Loss, BytesPerSecond: 5_000_000, HasTransport: true})
+	return runLargeMessageTrial(seed, sim.Link{Delay: RadioLink.Delay, Loss: RadioLink.Loss, BytesPerSecond: 5_000_000, HasTransport: true}, 0)
 }
 
-func runLargeMessageTrial(seed uint64, link sim.Link) TrialResult {
+// RunSlowUploadTrial is RunLargeMessageTrial with fewer uploads, which last so long that a stateful source logs them.
+func RunSlowUploadTrial(seed uint64) TrialResult {
+	return runLargeMessageTrial(seed, RadioLink, slowRangeBytes)
+}
+
+func runLargeMessageTrial(seed uint64, link sim.Link, maxRangeBytes int) TrialResult {
 	return runTrial(seed, func(t *trial, seed uint64) error {
 		t.useChecksOfFixedGraph()
 		t.hasLargeMessages, t.hasChecksums = true, seed%2 == 0
@@ -35,18 +42,24 @@ func runLargeMessageTrial(seed uint64, link sim.Link) TrialResult {
 		if err := t.start(seed, rand.New(rand.NewPCG(seed, 9)), drawPipelineFile); err != nil {
 			return err
 		}
-		world := t.cluster.World
+		world, interval, faultChance := t.cluster.World, largeMessageInterval, rangeFaultChance
+		if maxRangeBytes > 0 {
+			interval, faultChance = slowUploadFactor*interval, faultChance/slowUploadFactor
+		}
+		for _, producer := range t.producers {
+			producer.MaxRangeBytes = maxRangeBytes
+		}
 		intercept := world.Intercept
 		world.Intercept = func(packet sim.Packet) bool {
 			if kind := classifyRange(packet); kind != "" {
-				if t.counts[kind]++; t.faults.isActive && world.DrawChance(rangeFaultChance) {
+				if t.counts[kind]++; t.faults.isActive && world.DrawChance(faultChance) {
 					t.counts["fault at: "+kind]++
 					t.faults.injectAtStep(drawElement(world.Random, packet.From.Name, packet.To), 1)
 				}
 			}
 			return intercept(packet)
 		}
-		t.faults.repeatDuringRounds(largeMessageInterval, func() {
+		t.faults.repeatDuringRounds(interval, func() {
 			t.publishWithKey(world.Random.IntN(keyCount), minLargePaddingBytes+world.Random.IntN(700_000))
 		})
 		return t.runRounds()

@@ -97,6 +97,14 @@ func TestLargeMessagesUnderRandomFaults(t *testing.T) {
 	}
 }
 
+func TestSlowUploadsUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	const seedCount = 30
+	if totals, count := runTrialsWithDefault(t, seedCount, simulator.RunSlowUploadTrial); count >= seedCount {
+		require.Positive(t, totals["upload logged"])
+	}
+}
+
 func TestLargeMessagesOnTheTransportUnderRandomFaults(t *testing.T) {
 	t.Parallel()
 	const seedCount = 5

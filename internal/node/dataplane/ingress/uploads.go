@@ -62,6 +62,7 @@ func (p *ProducerTable) adoptInputPrefix() {
 	p.uploadTable = uploadTable{uploads: map[string]*upload{}, expiryAlarm: platform.NewAlarm(p.Env.Clock, p.expireUploads)}
 	if prefix := p.Appender.GetInputPrefix(); prefix.Header != nil {
 		p.addUpload(prefix.Header, prefix.Data)
+		p.Env.LogEvent("upload resumed", "offset", len(prefix.Data))
 	}
 }
 
@@ -209,6 +210,7 @@ func (p *ProducerTable) selectLoggedUpload() *upload {
 	}
 	uploads := platform.ListSortedValues(p.uploads)
 	if index := slices.IndexFunc(uploads, func(u *upload) bool { return u.isLong() && p.MayLogInput(int64(u.header.PayloadBytes)) }); index >= 0 {
+		p.Env.Logger.Debug("upload logged", "task", p.Env.ID, "payload_bytes", uploads[index].header.PayloadBytes)
 		return uploads[index]
 	}
 	return nil
