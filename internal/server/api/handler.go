@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpcreflect"
@@ -66,7 +67,9 @@ func NewHandler(config Config) http.Handler {
 		loop: config.Loop, node: config.Node, logger: config.Logger, isRevoked: config.IsRevoked, isPrivatePath: config.IsPrivatePath,
 		routePusher: routePusher{}, pipelineReads: pipelineReads{},
 	}
+	requestBytes := new(atomic.Int64)
 	s.loop.Post(func() {
+		s.node.Degradation.CountClientBytes = requestBytes.Load
 		s.node.Control.Watch(s.routePusher.handleControlChange)
 		s.node.Detector.Watch(s.routePusher.handleHealthChange)
 	})
@@ -74,7 +77,7 @@ func NewHandler(config Config) http.Handler {
 	mux := http.NewServeMux()
 	budget := newRequestBudget()
 	handleProtected := func(pattern string, handler http.Handler) {
-		mux.Handle(pattern, authorizer.wrapHandler(budget.wrapHandler(markHTTP3(handler))))
+		mux.Handle(pattern, authorizer.wrapHandler(countRequestBytes(requestBytes, budget.wrapHandler(markHTTP3(handler)))))
 	}
 
 	// Payloads are mostly compressed already, and gzip would limit a node's throughput.

@@ -25,10 +25,10 @@ type rateProbe struct {
 	// provenRate is the highest measured rate, in bytes per second.
 	provenRate int64
 	// The last probe had byteCount bytes, and went to target at sendTime. target is nil after its reply.
-	target             *peer
-	sendTime, interval time.Duration
-	byteCount          int64
-	onReply            func()
+	target                       *peer
+	sendTime, duration, interval time.Duration
+	byteCount                    int64
+	onReply                      func()
 }
 
 // start sends enough to prove rate to one of peers other than excluded, unless the last probe was recent. onReply may follow.
@@ -45,8 +45,8 @@ func (r *rateProbe) start(rate int64, peers []*peer, excluded string, onReply fu
 	}
 	r.target, r.onReply = candidates[r.env.Random.IntN(len(candidates))], onReply
 	r.sendTime, r.interval = now, backoff.DoubleDelay(r.interval, minProbeInterval, maxProbation)
-	duration := max(minProbeDuration, probeRoundTrips*r.target.minRoundTripTime)
-	r.byteCount = min(int64(float64(rate)*duration.Seconds()), maxProbeBytes)
+	r.duration = max(minProbeDuration, probeRoundTrips*r.target.minRoundTripTime)
+	r.byteCount = min(int64(float64(rate)*r.duration.Seconds()), maxProbeBytes)
 	echo := &degradationpb.Echo{SendTimeNs: int64(now), Padding: make([]byte, r.byteCount), IsRateProbe: true}
 	r.env.Network.Send(r.target.node.Member.Name, platform.ServiceDegradation, platform.ClassBulk,
 		&degradationpb.Envelope{Message: &degradationpb.Envelope_Echo{Echo: echo}})
@@ -57,6 +57,9 @@ func (r *rateProbe) handleReply(from string, echo *degradationpb.Echo) {
 		return
 	}
 	transferTime := max(time.Millisecond, r.env.Clock.Now()-r.sendTime-r.target.minRoundTripTime)
+	if transferTime > 2*r.duration { // No retransmission explains that, so the link is narrow.
+		r.interval = min(8*r.interval, maxProbation)
+	}
 	r.provenRate, r.target = max(r.provenRate, int64(float64(r.byteCount)/transferTime.Seconds())), nil
 	r.onReply()
 }

@@ -245,8 +245,9 @@ type LagReport struct {
 	TransferRate uint64 `protobuf:"varint,5,opt,name=transfer_rate,json=transferRate,proto3" json:"transfer_rate,omitempty"`
 	// Set if the sender loses more packets than congestion explains.
 	HasPacketLoss bool `protobuf:"varint,6,opt,name=has_packet_loss,json=hasPacketLoss,proto3" json:"has_packet_loss,omitempty"`
-	// Replaces transfer_rate with has_packet_loss. On a narrow link, a node's own traffic can displace its heartbeats.
-	RateWithLoss  uint64 `protobuf:"varint,240,opt,name=rate_with_loss,json=rateWithLoss,proto3" json:"rate_with_loss,omitempty"`
+	// The highest rate during the lag, with that of clients, and also with has_packet_loss: on a narrow link, a node's own traffic
+	// can displace its heartbeats. It is 0 with has_disk_lag.
+	PeakRate      uint64 `protobuf:"varint,240,opt,name=peak_rate,json=peakRate,proto3" json:"peak_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,9 +324,9 @@ func (x *LagReport) GetHasPacketLoss() bool {
 	return false
 }
 
-func (x *LagReport) GetRateWithLoss() uint64 {
+func (x *LagReport) GetPeakRate() uint64 {
 	if x != nil {
-		return x.RateWithLoss
+		return x.PeakRate
 	}
 	return 0
 }
@@ -493,7 +494,7 @@ const file_furrow_degradation_v1_degradation_proto_rawDesc = "" +
 	"\fsend_time_ns\x18\x01 \x01(\x03R\n" +
 	"sendTimeNs\x12#\n" +
 	"\ris_rate_probe\x18\xf0\x01 \x01(\bR\visRateProbe\x12\x19\n" +
-	"\apadding\x18\xf1\x01 \x01(\fR\apadding\"\x82\x02\n" +
+	"\apadding\x18\xf1\x01 \x01(\fR\apadding\"\xf9\x01\n" +
 	"\tLagReport\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x15\n" +
 	"\x06lag_ms\x18\x02 \x01(\rR\x05lagMs\x12 \n" +
@@ -501,8 +502,8 @@ const file_furrow_degradation_v1_degradation_proto_rawDesc = "" +
 	"hasDiskLag\x12.\n" +
 	"\x13required_vote_count\x18\x04 \x01(\rR\x11requiredVoteCount\x12#\n" +
 	"\rtransfer_rate\x18\x05 \x01(\x04R\ftransferRate\x12&\n" +
-	"\x0fhas_packet_loss\x18\x06 \x01(\bR\rhasPacketLoss\x12%\n" +
-	"\x0erate_with_loss\x18\xf0\x01 \x01(\x04R\frateWithLoss\"T\n" +
+	"\x0fhas_packet_loss\x18\x06 \x01(\bR\rhasPacketLoss\x12\x1c\n" +
+	"\tpeak_rate\x18\xf0\x01 \x01(\x04R\bpeakRate\"T\n" +
 	"\x04Vote\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x128\n" +
 	"\x06report\x18\x02 \x01(\v2 .furrow.degradation.v1.LagReportR\x06report\"J\n" +

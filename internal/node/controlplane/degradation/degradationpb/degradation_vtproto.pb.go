@@ -265,8 +265,8 @@ func (m *LagReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.RateWithLoss != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RateWithLoss))
+	if m.PeakRate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeakRate))
 		i--
 		dAtA[i] = 0xf
 		i--
@@ -575,8 +575,8 @@ func (m *LagReport) SizeVT() (n int) {
 	if m.HasPacketLoss {
 		n += 2
 	}
-	if m.RateWithLoss != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.RateWithLoss))
+	if m.PeakRate != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PeakRate))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1194,9 +1194,9 @@ func (m *LagReport) UnmarshalVT(dAtA []byte) error {
 			m.HasPacketLoss = bool(v != 0)
 		case 240:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RateWithLoss", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PeakRate", wireType)
 			}
-			m.RateWithLoss = 0
+			m.PeakRate = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1206,7 +1206,7 @@ func (m *LagReport) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RateWithLoss |= uint64(b&0x7F) << shift
+				m.PeakRate |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
