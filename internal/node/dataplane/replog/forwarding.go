@@ -108,10 +108,11 @@ func (l *Log) sendChainedTail(forwarder, target *follower) {
 	alignTarget() // A write may have straddled the position of target, or its disk may be full.
 }
 
-// hasOversizedWrite reports whether f has yet to acknowledge an entry that exceeds maxWriteBytes. On a slow link, passing that on
+// hasOversizedWrite reports whether f has yet to acknowledge an entry that exceeds maxWriteBytes, on a slow link. Passing that on
 // delays the replies of f for seconds, so the other follower should not wait for the chain. f may be nil.
-func (f *follower) hasOversizedWrite() bool {
-	return f != nil && slices.ContainsFunc(f.tail.writes, func(write sentWrite) bool { return write.byteCount > 2*maxWriteBytes })
+func (l *Log) hasOversizedWrite(f *follower) bool {
+	maxBytes := max(2*maxWriteBytes, flowcontrol.ScaleToLink(2*MaxEntryBytes, l.service.measureLinkRate()))
+	return f != nil && slices.ContainsFunc(f.tail.writes, func(write sentWrite) bool { return write.byteCount > maxBytes })
 }
 
 // canForward reports whether extent is what target must be sent next, and fits on its disk.

@@ -106,7 +106,7 @@ func (l *Log) replicateTail() {
 		l.sendChainedTail(forwarder, target)
 	}
 	for _, f := range written {
-		if f != forwarder && f != target || forwarder.hasOversizedWrite() {
+		if f != forwarder && f != target || l.hasOversizedWrite(forwarder) {
 			f.isWaitingForDisk = l.sendEntries(f, nil, platform.ClassData, l.commitIndex+1, l.lastIndex, l.countTailBudget(f))
 		}
 		if l.isNoticeDue(f) {
