@@ -253,6 +253,13 @@ func (i *investigation) awaitsIndirectProbes(now time.Duration, limits threshold
 	return i.hasRequestedProbes && now < i.earliestVerdictAt+i.getRankDelay(limits)
 }
 
+// outlastsChannelQueue reports whether the silence exceeds the timeout by what a full cell delays the signs of its end. The
+// preparations of a takeover may themselves fill the cell. The limit is for the loss of a cell, which causes the longest queues.
+func (i *investigation) outlastsChannelQueue(network platform.Network, now time.Duration, limits thresholds) bool {
+	const maxAllowanceDivisor = 6
+	return i.getSilence(now) >= limits.timeout+min(network.MeasureChannelDelay(), limits.timeout/maxAllowanceDivisor)
+}
+
 // computeProbeDelay returns the time until the next probe. Only the probes just before the verdict need to be frequent: an
 // earlier end of the silence is also reported by the observers, and a later one is only measured.
 func (i *investigation) computeProbeDelay(now time.Duration, limits thresholds, isFailed bool) time.Duration {

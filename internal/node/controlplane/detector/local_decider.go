@@ -147,7 +147,7 @@ func (d *localDecider) advanceInvestigation(current *investigation, now time.Dur
 	hasProbed := current.firstProbeAt != 0 && now-current.firstProbeAt >= limits.responseTime+limits.jitterAllowance+limits.probeInterval
 	switch {
 	case d.restart.mayBeRecovering(current, now):
-	case hasProbed && isConclusive && current.supportsVerdict(now, limits) &&
+	case hasProbed && isConclusive && current.supportsVerdict(now, limits) && current.outlastsChannelQueue(d.env.Network, now, limits) &&
 		current.getSilence(current.informedAt+limits.probeInterval) >= limits.timeout: // The prefetch of inputs may fill this node's downlink.
 		current.phase, current.closeAt = phaseDecided, now+limits.timeout
 		d.env.Logger.Info("node failed", "node", current.node.Member.Name)
