@@ -67,6 +67,7 @@ bug, named by its id where it has one. [Open leads](open-leads.md) are suspicion
 - [Only the last release shares a cluster with this one](decisions/old-releases.md)
 - [Placement](decisions/placement.md)
 - [Placement by distance](decisions/locality.md)
+- [Full cells](decisions/full-cells.md)
 - [Placement by headroom](decisions/headroom.md)
 - [Agreeing on a protocol version](decisions/protocol-version.md)
 - [Resuming on a bare majority after a shutdown](decisions/resuming-on-a-majority.md)

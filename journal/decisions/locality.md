@@ -116,8 +116,8 @@ that is not the disk's. The cost is that a whole cell with slow CPUs or radios i
 
 ## Open
 
-- An owner could retry its own abandoned move at once.
-- A spread that follows the backhaul's headroom: wide while the links are idle, narrow when one is full.
+[Full cells](full-cells.md) has the later changes and figures.
+
 - A full cell gives no pipeline to an emptier neighbor. With the uneven rates of `mesh_quarter` that might gain a tenth.
 - The Python client does not search for its cell. It counts as being in that of its node.
 - If most nodes of a cell roam together, they keep its name until the next survey merges the two cells.
