@@ -26,6 +26,7 @@ bug, named by its id where it has one. [Open leads](open-leads.md) are suspicion
 - [How a client leaves a failed node](decisions/client-failover.md)
 - [Packet size on paths with a small MTU](decisions/path-mtu.md)
 - [Relaying, and tasks after a forced recovery](decisions/relay-and-salvage.md)
+- [Priorities, and fair shares of a link](decisions/priorities.md)
 - [Congestion control on a lossy radio](decisions/transport-congestion-control.md)
 - [Datagrams beside QUIC](decisions/transport-datagrams.md)
 - [All node traffic in sealed packets](decisions/transport-sealed-packets.md)

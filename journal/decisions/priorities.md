@@ -75,5 +75,3 @@ The fork of quic-go has stream priorities, but they are strict, and a connection
 routes, which also covers an update. Beside a saturating upload, a round trip of 40 ms takes 79 ms if that is normal, and 43 ms if it is bulk, which gets 87% of the rate (`TestBulkConnectionKeepsShorterQueuesThanANormalOne`).
 The Python client uses the kernel's TCP, and is not paced.
 
-## Results
-

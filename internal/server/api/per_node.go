@@ -23,13 +23,7 @@ func (s *server) checkPlacementKeys(ctx context.Context, definition *furrowv1.Pi
 		} else if len(stage.GetConstraintLists()) == 0 {
 			continue
 		}
-		_, err := readState(ctx, s, func(state *controlstate.State) (_ struct{}, err error) {
-			if !state.HasProtocol4() {
-				err = newProtocol4Error(state, fmt.Sprintf("stage %q: %s", stage.GetName(), key))
-			}
-			return struct{}{}, err
-		})
-		if err != nil {
+		if err := s.requireProtocol4(ctx, fmt.Sprintf("stage %q: %s", stage.GetName(), key)); err != nil {
 			return err
 		}
 	}

@@ -24,7 +24,7 @@ func (s *server) setSecret(ctx context.Context, request *furrowv1.SetSecretReque
 	if err := cmp.Or(spec.CheckSecretName(name), spec.CheckSecretValue(request.GetValue())); err != nil {
 		return err
 	}
-	if err := s.requireSecretSupport(ctx); err != nil {
+	if err := s.requireProtocol4(ctx, "a secret"); err != nil {
 		return err
 	}
 	// Without a quorum, no failed holder is replaced, and Encrypt would report the wrong cause after its timeout.
@@ -41,16 +41,6 @@ func (s *server) setSecret(ctx context.Context, request *furrowv1.SetSecretReque
 	// The id is stored, so it must not depend on the value.
 	requestID := hashRequestID("set secret "+name, request.GetRequestId())
 	return s.submitOperationAtEpoch(ctx, requestID, request.GetRequestEpoch(), controlstate.SetSecret{Secret: record})
-}
-
-func (s *server) requireSecretSupport(ctx context.Context) error {
-	_, err := readState(ctx, s, func(state *controlstate.State) (_ struct{}, err error) {
-		if !state.HasProtocol4() {
-			err = newProtocol4Error(state, "a secret")
-		}
-		return struct{}{}, err
-	})
-	return err
 }
 
 func (s *server) ListSecrets(ctx context.Context, _ *connect.Request[furrowv1.ListSecretsRequest]) (*connect.Response[furrowv1.ListSecretsResponse], error) {
@@ -97,7 +87,7 @@ func (s *server) deleteSecret(ctx context.Context, request *furrowv1.DeleteSecre
 	if err := spec.CheckSecretName(name); err != nil {
 		return err
 	}
-	if err := s.requireSecretSupport(ctx); err != nil {
+	if err := s.requireProtocol4(ctx, "a secret"); err != nil {
 		return err
 	}
 	requestID := hashRequestID("delete secret "+name, request.GetRequestId())
@@ -121,7 +111,7 @@ func (s *server) checkSecrets(ctx context.Context, definition *furrowv1.Pipeline
 	if !slices.ContainsFunc(definition.GetStages(), func(stage *furrowv1.StageSpec) bool { return len(stage.GetSecrets()) > 0 }) {
 		return nil
 	}
-	if err := s.requireSecretSupport(ctx); err != nil {
+	if err := s.requireProtocol4(ctx, "a secret"); err != nil {
 		return err
 	}
 	checkView := func() error {
