@@ -37,12 +37,11 @@ func newPipelineCommand(connector *connector, handlers task.Registry) *cobra.Com
 			},
 		}),
 		newUpdateCommand(connector),
-		addJSONFlag(&cobra.Command{
-			Use: "list", Short: "List the pipelines with their health and lag", Args: requireArguments(0), RunE: connector.withClient(listPipelines),
-		}),
+		newListCommand(connector),
 		addJSONFlag(&cobra.Command{
 			Use: "status NAME", Short: "Show the state of each task", Args: requireArguments(1), RunE: connector.withClient(showPipelineStatus),
 		}),
+		newTopCommand(connector),
 		newAction("pause", "Stop processing, and keep all messages and state", "Paused", (*client.Client).PausePipeline),
 		&cobra.Command{
 			Use: "resume NAME", Short: "Continue a paused pipeline, and restart its failed tasks", Args: requireArguments(1),
@@ -200,11 +199,29 @@ func resumePipeline(ctx context.Context, in *invocation) error {
 	return nil
 }
 
-func listPipelines(ctx context.Context, in *invocation) error {
+func newListCommand(connector *connector) *cobra.Command {
+	var states []string
+	command := addJSONFlag(&cobra.Command{
+		Use: "list", Short: "List the pipelines with their health and lag", Args: requireArguments(0),
+		RunE: connector.withClient(func(ctx context.Context, in *invocation) error { return listPipelines(ctx, in, states) }),
+	})
+	command.Flags().StringSliceVar(&states, "health", nil, "list only the pipelines with one of these `STATES`, such as late,stalled")
+	return command
+}
+
+func listPipelines(ctx context.Context, in *invocation, states []string) error {
+	for _, state := range states {
+		if err := health.CheckState(state); err != nil {
+			return err
+		}
+	}
 	pipelines, err := in.client.ListPipelinesWithHealth(ctx)
 	if err != nil {
 		return err
 	}
+	pipelines = slices.DeleteFunc(pipelines, func(p *furrowv1.Pipeline) bool {
+		return len(states) > 0 && !slices.Contains(states, p.GetHealth().GetState())
+	})
 	return printValue(in.Command, &furrowv1.ListPipelinesResponse{Pipelines: pipelines}, func() {
 		header := table.Row{"name", "revision", "paused", "stages", "tasks", "health", "lag", "priority"}
 		printTable(in.Command, header, pipelines, func(p *furrowv1.Pipeline) table.Row {
@@ -235,6 +252,7 @@ func showPipelineStatus(ctx context.Context, in *invocation) error {
 			}
 		})
 		printPerNodeStages(in.Command, status.GetPerNodeStages())
+		printSpoolBacklogs(in.Command, status.GetSpools())
 		printExpiredCounts(in.Command, status)
 		if priority := status.GetPriority(); priority != furrowv1.Priority_PRIORITY_NORMAL {
 			in.Printf("Priority: %s.\n", spec.FormatPriority(priority))

@@ -20,6 +20,7 @@ import (
 	"furrow.example/furrow/internal/node/dataplane/runner"
 	"furrow.example/furrow/internal/node/dataplane/secret"
 	"furrow.example/furrow/internal/node/dataplane/spool"
+	"furrow.example/furrow/internal/node/dataplane/steptiming"
 	"furrow.example/furrow/internal/node/status/health"
 	"furrow.example/furrow/internal/node/status/overview"
 	"furrow.example/furrow/internal/node/status/query"
@@ -91,7 +92,8 @@ func New(env platform.Env, config Config) *Node {
 	})
 	n.Secrets.ListNodeStages = n.NodeTasks.ListStages
 	n.Artifacts.ListNodeStages, n.Query.ListNodeTasks = n.NodeTasks.ListStages, n.NodeTasks.ListStatuses
-	n.Query.ListSpools = n.Spool.ListStatuses
+	n.Query.ListSpools, n.Health.ListSpoolBacklogs = n.Spool.ListStatuses, n.Spool.ListBacklogs
+	n.Query.AssessSpools, n.Query.ListSpoolNodes, n.Query.ListTimings = n.Health.ListSpools, n.Runner.ListSpoolNodes, n.ListTimings
 	n.Query.HasNeededArtifact = func() bool { return n.Artifacts.HasNeededCopy() || n.Secrets.HasNeededKey() }
 	n.Query.IsDownloading = n.Artifacts.IsDownloading
 	n.Query.IsUp = func(name string) bool {
@@ -118,4 +120,9 @@ const detachmentQueueDelay = 500 * time.Millisecond
 // IsDetached reports whether clients should look for another node, because the routes of this one may be out of date.
 func (n *Node) IsDetached() bool {
 	return !n.Control.IsConnected() || n.Degradation.IsOutvoted() || n.Env.Network.QueueDelay() > detachmentQueueDelay
+}
+
+// ListTimings returns the measurements of this node's replicated and per-node tasks.
+func (n *Node) ListTimings() []steptiming.Source {
+	return append(n.Runner.ListTimings(), n.NodeTasks.ListTimings()...)
 }

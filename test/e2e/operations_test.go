@@ -82,6 +82,13 @@ func testMetrics(t *testing.T, c *cluster) {
 	problems, err := promlint.New(strings.NewReader(metrics)).Lint()
 	require.NoError(t, err)
 	require.Empty(t, problems)
+	require.Equal(t, 2+50, strings.Count(metrics, `pipeline="measured"`), "a pipeline adds two series to a node, and its one task there adds 50")
+	c.runCommand("{name: windowed, stages: [{name: ingest, handler: identity, ttl: 1h}, {name: total, inputs: [ingest], handler: identity, window: {size: 1m}}]}",
+		"pipeline", "submit", "-") // Only such stages have some of the documented metrics.
+	for _, task := range c.waitUntilHealthy("windowed") {
+		metrics += c.scrapeMetrics(*c.findNode(task.Node), token)
+	}
+	c.runCommand("", "pipeline", "delete", "windowed", "--yes")
 	for _, path := range []string{"../../deploy/prometheus/alerts.yaml", "../../docs/deployment.md"} {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
@@ -89,7 +96,6 @@ func testMetrics(t *testing.T, c *cluster) {
 			require.Contains(t, metrics, "# TYPE "+name+" ", path)
 		}
 	}
-	require.Equal(t, 2, strings.Count(metrics, `pipeline="measured"`), "a pipeline adds two series to a node")
 
 	inputCount := c.sumMetric(token, "furrow_input_messages_total")
 	c.requireDelivery("measured", 2, 11)

@@ -18,10 +18,18 @@ import (
 func (s *server) ListPipelines(
 	ctx context.Context, request *connect.Request[furrowv1.ListPipelinesRequest],
 ) (*connect.Response[furrowv1.ListPipelinesResponse], error) {
-	pipelines, err := readState(ctx, s, func(state *controlstate.State) ([]*controlstate.Pipeline, error) { return state.Pipelines(), nil })
+	var liveNames []string // Any of them may have a spool.
+	pipelines, err := readState(ctx, s, func(state *controlstate.State) ([]*controlstate.Pipeline, error) {
+		for _, node := range state.Nodes() {
+			if request.Msg.GetWithHealth() && node.Status != controlstate.NodeDown {
+				liveNames = append(liveNames, node.Member.Name)
+			}
+		}
+		return state.Pipelines(), nil
+	})
 	var table *taskTable
 	if err == nil && request.Msg.GetWithHealth() {
-		table, err = s.describeTasks(ctx, pipelines, &querypb.Request{UnhealthyTasks: true})
+		table, err = s.describeTasks(ctx, pipelines, &querypb.Request{UnhealthyTasks: true}, liveNames...)
 	}
 	response := &furrowv1.ListPipelinesResponse{}
 	for _, pipeline := range pipelines {

@@ -28,13 +28,14 @@ func (s *server) GetPipelineStatus(
 	if err != nil {
 		return nil, err
 	}
-	table, err := s.describeTasks(ctx, []*controlstate.Pipeline{pipeline}, &querypb.Request{Pipeline: uint64(pipeline.ID)})
+	table, err := s.describeTasks(ctx, []*controlstate.Pipeline{pipeline}, &querypb.Request{Pipeline: uint64(pipeline.ID), WithLatency: true})
 	if err != nil {
 		return nil, err
 	}
 	status := &furrowv1.PipelineStatus{
 		Name: pipeline.Spec.GetName(), Id: uint64(pipeline.ID), Revision: pipeline.Revision, IsPaused: pipeline.IsPaused, Priority: pipeline.Spec.GetPriority(),
 		Health: table.summarizeHealth(pipeline), PerNodeStages: table.perNode[pipeline.ID],
+		Latencies: table.summarizeLatency(pipeline), Spools: table.spools[pipeline.ID].CopyWorst(),
 	}
 	for _, row := range table.rows[pipeline.ID] {
 		status.Tasks = append(status.Tasks, row.TaskStatus)
@@ -83,12 +84,18 @@ func (s *server) GetClusterStatus(
 func (s *server) GetOverview(
 	ctx context.Context, request *connect.Request[furrowv1.GetOverviewRequest],
 ) (*connect.Response[furrowv1.Overview], error) {
+	if state := request.Msg.GetHealth(); state != "" {
+		if err := health.CheckState(state); err != nil {
+			return nil, err
+		}
+	}
 	result, err := awaitResult(ctx, s, func(done func(*furrowv1.Overview, error)) func() {
 		s.node.Overview.DescribeCluster(request.Msg, func(result *furrowv1.Overview) { done(result, nil) })
 		return nil
 	})
 	if detail := result.GetDetail(); detail != nil {
 		detail.Health = redactHealth(ctx, detail.GetHealth())
+		redactSpools(ctx, detail.GetSpools())
 		detail.Secrets, err = s.describeSecrets(ctx, detail.GetName())
 		for _, stage := range detail.GetStages() {
 			stage.Health = redactHealth(ctx, stage.GetHealth())

@@ -21,6 +21,9 @@ type taskTable struct {
 	reports map[string]*querypb.Report
 	// perNode holds the per-node stages of the pipelines that have any.
 	perNode map[ident.PipelineID][]*furrowv1.PerNodeStatus
+	spools  map[ident.PipelineID]overview.SpoolList
+	// hasQuorum describes this node.
+	hasQuorum bool
 }
 
 func (t *taskTable) summarizeHealth(pipeline *controlstate.Pipeline) *furrowv1.Health {
@@ -28,7 +31,7 @@ func (t *taskTable) summarizeHealth(pipeline *controlstate.Pipeline) *furrowv1.H
 	for _, row := range t.rows[pipeline.ID] {
 		parts = append(parts, row.GetHealth())
 	}
-	return overview.AddNodeTaskHealth(health.Summarize(parts), t.perNode[pipeline.ID]...)
+	return overview.CompleteHealth(health.Summarize(parts), t.perNode[pipeline.ID], t.spools[pipeline.ID], t.hasQuorum)
 }
 
 // visitPipelines calls visit on the event loop. Several short events keep a large cluster's status from delaying heartbeats.
@@ -51,7 +54,7 @@ func (s *server) describeTasks(
 	var nodes []*controlstate.Node
 	err := s.visitPipelines(ctx, pipelines, func(chunk []*controlstate.Pipeline) {
 		s.addTaskRecords(table, chunk)
-		nodes = s.node.Control.State().Nodes()
+		nodes, table.hasQuorum = s.node.Control.State().Nodes(), s.node.Control.IsConnected()
 	})
 	if err != nil {
 		return nil, err
@@ -62,10 +65,17 @@ func (s *server) describeTasks(
 	for owner := range table.byOwner {
 		otherNodes = append(otherNodes, owner)
 	}
-	slices.Sort(otherNodes)
-	if table.reports, err = s.collectReports(ctx, slices.Compact(otherNodes), request); err != nil {
+	otherNodes = slices.Compact(slices.Sorted(slices.Values(otherNodes)))
+	if table.reports, err = s.collectReports(ctx, otherNodes, request); err == nil && request.GetWithLatency() {
+		err = s.askSpoolNodes(ctx, table, nodes, otherNodes, request.GetPipeline())
+	}
+	if err != nil {
 		return nil, err
 	}
+	for _, report := range table.reports {
+		redactSpools(ctx, report.GetSpoolBacklogs())
+	}
+	table.spools = overview.GroupSpools(table.reports)
 	for owner, rows := range table.byOwner {
 		applyReport(rows, table.reports[owner])
 		for _, row := range rows {

@@ -1,7 +1,7 @@
 // Package metrics exports a node's state to Prometheus.
 //
-// It reads that state during a scrape, in one event of the loop, so the message path updates no metric. A node has two
-// series for each pipeline of which it owns a task. No label names a task or peer.
+// It reads that state during a scrape, in one event of the loop, so the message path updates no metric. A node has 50
+// series for each task that it runs. No label names a peer.
 package metrics
 
 import (

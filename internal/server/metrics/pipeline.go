@@ -9,12 +9,16 @@ import (
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
-// collectPipelines summarizes the tasks that this node owns. Voters add the tasks without a live owner. The highest
+// collectPipelines summarizes the tasks and spools of this node. Voters add the tasks without a live owner. The highest
 // value among all nodes is therefore that of the pipeline, and no node has to ask another.
-func collectPipelines(samples *sampleList, control *control.Service, statuses []health.TaskStatus) {
+func collectPipelines(samples *sampleList, control *control.Service, statuses []health.TaskStatus, spools []*furrowv1.SpoolBacklog) {
 	state, parts := control.State(), map[ident.PipelineID][]*furrowv1.Health{}
 	for _, status := range statuses {
 		parts[status.Task.Pipeline()] = append(parts[status.Task.Pipeline()], status.Health)
+	}
+	for _, spool := range spools {
+		id := ident.PipelineID(spool.GetPipelineId())
+		parts[id] = append(parts[id], spool.GetHealth())
 	}
 	reportsUnowned := control.IsVoter() && control.IsConnected()
 	for _, pipeline := range state.Pipelines() {
@@ -33,7 +37,7 @@ func collectPipelines(samples *sampleList, control *control.Service, statuses []
 		samples.addGauge("furrow_pipeline_health", "Severity of the worst task of the pipeline on this node, from 0 for healthy to 7 for failed.",
 			float64(health.GetSeverity(summary.GetState())), prometheus.Labels{"pipeline": name, "health": summary.GetState()})
 		if summary.LagMs != nil {
-			samples.addGauge("furrow_pipeline_lag_seconds", "The highest lag among the tasks of the pipeline on this node and their consumers.",
+			samples.addGauge("furrow_pipeline_lag_seconds", "The highest lag among the tasks and spools of the pipeline on this node and their consumers.",
 				float64(summary.GetLagMs())/1000, prometheus.Labels{"pipeline": name})
 		}
 	}

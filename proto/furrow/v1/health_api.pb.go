@@ -26,11 +26,11 @@ type Health struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From best to worst: "healthy", "paused", "unknown", "dead_lettering", "late", "stalled", "blocked", "failed".
 	State string `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
-	// Empty if healthy. It starts with STAGE/PARTITION unless the pipeline is paused.
+	// Empty if healthy. It starts with STAGE/PARTITION or "STAGE on node NODE", unless the pipeline is paused.
 	Cause string `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`
 	// What clears the state, with commands in backquotes.
 	Remedy string `protobuf:"bytes,3,opt,name=remedy,proto3" json:"remedy,omitempty"`
-	// How long the largest backlog of a task or consumer takes at its recent rate, and at least the time for which it has
+	// How long the largest backlog of a task, spool or consumer takes at its recent rate, and at least the time for which it has
 	// not advanced. Absent if unknown.
 	LagMs         *uint64 `protobuf:"varint,4,opt,name=lag_ms,json=lagMs,proto3,oneof" json:"lag_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields

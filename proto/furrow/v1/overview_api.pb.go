@@ -26,7 +26,13 @@ type GetOverviewRequest struct {
 	// The pipeline to describe in detail. Default: the first of Overview.pipelines.
 	Pipeline string `protobuf:"bytes,1,opt,name=pipeline,proto3" json:"pipeline,omitempty"`
 	// Lists only the pipelines whose name contains this text.
-	Filter        string `protobuf:"bytes,2,opt,name=filter,proto3" json:"filter,omitempty"`
+	Filter string `protobuf:"bytes,2,opt,name=filter,proto3" json:"filter,omitempty"`
+	// If not empty, lists only the pipelines with this Health.state.
+	Health string `protobuf:"bytes,3,opt,name=health,proto3" json:"health,omitempty"`
+	// The number of matching pipelines to skip. Beyond the last one, the response has the last page.
+	Offset uint32 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	// The Event.id whose tasks to list.
+	ExpandedEvent uint64 `protobuf:"varint,5,opt,name=expanded_event,json=expandedEvent,proto3" json:"expanded_event,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -75,6 +81,27 @@ func (x *GetOverviewRequest) GetFilter() string {
 	return ""
 }
 
+func (x *GetOverviewRequest) GetHealth() string {
+	if x != nil {
+		return x.Health
+	}
+	return ""
+}
+
+func (x *GetOverviewRequest) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *GetOverviewRequest) GetExpandedEvent() uint64 {
+	if x != nil {
+		return x.ExpandedEvent
+	}
+	return 0
+}
+
 // Overview is the cluster as one node sees it. Membership and assignments are current. Task states, rates and disk
 // use come from samples, of which the node takes at most 10 a second, however many clients ask.
 type Overview struct {
@@ -93,6 +120,8 @@ type Overview struct {
 	Activity              *Activity `protobuf:"bytes,6,opt,name=activity,proto3" json:"activity,omitempty"`
 	PipelineCount         uint32    `protobuf:"varint,7,opt,name=pipeline_count,json=pipelineCount,proto3" json:"pipeline_count,omitempty"`
 	MatchingPipelineCount uint32    `protobuf:"varint,8,opt,name=matching_pipeline_count,json=matchingPipelineCount,proto3" json:"matching_pipeline_count,omitempty"`
+	// The number of matching pipelines that precede pipelines.
+	Offset uint32 `protobuf:"varint,13,opt,name=offset,proto3" json:"offset,omitempty"`
 	// At most 50: by health, worst first, and then by name.
 	Pipelines []*PipelineSummary `protobuf:"bytes,9,rep,name=pipelines,proto3" json:"pipelines,omitempty"`
 	// Absent if the requested pipeline does not exist.
@@ -192,6 +221,13 @@ func (x *Overview) GetMatchingPipelineCount() uint32 {
 	return 0
 }
 
+func (x *Overview) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 func (x *Overview) GetPipelines() []*PipelineSummary {
 	if x != nil {
 		return x.Pipelines
@@ -236,9 +272,12 @@ type Activity struct {
 	WaitingCount         uint32 `protobuf:"varint,2,opt,name=waiting_count,json=waitingCount,proto3" json:"waiting_count,omitempty"`
 	UnderReplicatedCount uint32 `protobuf:"varint,3,opt,name=under_replicated_count,json=underReplicatedCount,proto3" json:"under_replicated_count,omitempty"`
 	// Messages a second. For a pipeline: into its source stages, and out of its final stages.
-	InputRate    float32 `protobuf:"fixed32,4,opt,name=input_rate,json=inputRate,proto3" json:"input_rate,omitempty"`
-	OutputRate   float32 `protobuf:"fixed32,5,opt,name=output_rate,json=outputRate,proto3" json:"output_rate,omitempty"`
-	BacklogCount uint64  `protobuf:"varint,6,opt,name=backlog_count,json=backlogCount,proto3" json:"backlog_count,omitempty"`
+	InputRate  float32 `protobuf:"fixed32,4,opt,name=input_rate,json=inputRate,proto3" json:"input_rate,omitempty"`
+	OutputRate float32 `protobuf:"fixed32,5,opt,name=output_rate,json=outputRate,proto3" json:"output_rate,omitempty"`
+	// It includes spooled_count.
+	BacklogCount uint64 `protobuf:"varint,6,opt,name=backlog_count,json=backlogCount,proto3" json:"backlog_count,omitempty"`
+	// The messages in the spools of the sampled nodes, which includes the inputs and outputs of per-node tasks.
+	SpooledCount uint64 `protobuf:"varint,9,opt,name=spooled_count,json=spooledCount,proto3" json:"spooled_count,omitempty"`
 	// The rates leave out tasks that have not been sampled twice yet.
 	IsRatePartial bool `protobuf:"varint,7,opt,name=is_rate_partial,json=isRatePartial,proto3" json:"is_rate_partial,omitempty"`
 	// backlog_count and under_replicated_count leave out tasks whose counts are unknown.
@@ -315,6 +354,13 @@ func (x *Activity) GetOutputRate() float32 {
 func (x *Activity) GetBacklogCount() uint64 {
 	if x != nil {
 		return x.BacklogCount
+	}
+	return 0
+}
+
+func (x *Activity) GetSpooledCount() uint64 {
+	if x != nil {
+		return x.SpooledCount
 	}
 	return 0
 }
@@ -404,7 +450,9 @@ type PipelineDetail struct {
 	Tasks  []*TaskStatus `protobuf:"bytes,5,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	Health *Health       `protobuf:"bytes,6,opt,name=health,proto3" json:"health,omitempty"`
 	// Those that the pipeline uses.
-	Secrets       []*Secret `protobuf:"bytes,240,rep,name=secrets,proto3" json:"secrets,omitempty"`
+	Secrets []*Secret `protobuf:"bytes,240,rep,name=secrets,proto3" json:"secrets,omitempty"`
+	// At most 20, by lag, worst first.
+	Spools        []*SpoolBacklog `protobuf:"bytes,7,rep,name=spools,proto3" json:"spools,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -495,6 +543,13 @@ func (x *PipelineDetail) GetSecrets() []*Secret {
 	return nil
 }
 
+func (x *PipelineDetail) GetSpools() []*SpoolBacklog {
+	if x != nil {
+		return x.Spools
+	}
+	return nil
+}
+
 type StageSummary struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -506,6 +561,7 @@ type StageSummary struct {
 	Connector string `protobuf:"bytes,230,opt,name=connector,proto3" json:"connector,omitempty"`
 	// Set for a stage with placement: per_node, whose activity is that of its collector. A node that has not been sampled counts as absent.
 	PerNode       *PerNodeStatus `protobuf:"bytes,220,opt,name=per_node,json=perNode,proto3" json:"per_node,omitempty"`
+	Latency       *StageLatency  `protobuf:"bytes,6,opt,name=latency,proto3" json:"latency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -589,6 +645,13 @@ func (x *StageSummary) GetPerNode() *PerNodeStatus {
 	return nil
 }
 
+func (x *StageSummary) GetLatency() *StageLatency {
+	if x != nil {
+		return x.Latency
+	}
+	return nil
+}
+
 // Event is a change of one node, with the tasks that left the node because of it.
 type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -617,7 +680,11 @@ type Event struct {
 	IsOutagePartial bool `protobuf:"varint,12,opt,name=is_outage_partial,json=isOutagePartial,proto3" json:"is_outage_partial,omitempty"`
 	// Set for "detached", and for a failure that was recorded just after it. That failure may have happened at any time
 	// during the loss, of which outage_ms includes nothing.
-	QuorumLoss    *QuorumLoss `protobuf:"bytes,160,opt,name=quorum_loss,json=quorumLoss,proto3" json:"quorum_loss,omitempty"`
+	QuorumLoss *QuorumLoss `protobuf:"bytes,160,opt,name=quorum_loss,json=quorumLoss,proto3" json:"quorum_loss,omitempty"`
+	// Unique among the events of one run of the serving node.
+	Id uint64 `protobuf:"varint,13,opt,name=id,proto3" json:"id,omitempty"`
+	// Only in GetOverviewRequest.expanded_event: all moved and stranded tasks that still exist.
+	Tasks         []*EventTask `protobuf:"bytes,14,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -743,6 +810,84 @@ func (x *Event) GetQuorumLoss() *QuorumLoss {
 	return nil
 }
 
+func (x *Event) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Event) GetTasks() []*EventTask {
+	if x != nil {
+		return x.Tasks
+	}
+	return nil
+}
+
+// EventTask is a task that an event has taken from its owner.
+type EventTask struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// PIPELINE/STAGE/PARTITION
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Empty while the task is stranded.
+	NewOwner string `protobuf:"bytes,2,opt,name=new_owner,json=newOwner,proto3" json:"new_owner,omitempty"`
+	// As in Event, for this task alone. Absent until its new owner has been sampled.
+	OutageMs      *uint64 `protobuf:"varint,3,opt,name=outage_ms,json=outageMs,proto3,oneof" json:"outage_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EventTask) Reset() {
+	*x = EventTask{}
+	mi := &file_furrow_v1_overview_api_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EventTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EventTask) ProtoMessage() {}
+
+func (x *EventTask) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_v1_overview_api_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EventTask.ProtoReflect.Descriptor instead.
+func (*EventTask) Descriptor() ([]byte, []int) {
+	return file_furrow_v1_overview_api_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *EventTask) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *EventTask) GetNewOwner() string {
+	if x != nil {
+		return x.NewOwner
+	}
+	return ""
+}
+
+func (x *EventTask) GetOutageMs() uint64 {
+	if x != nil && x.OutageMs != nil {
+		return *x.OutageMs
+	}
+	return 0
+}
+
 // QuorumLoss is a time in which the serving node had no contact with a quorum of voters.
 type QuorumLoss struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -756,7 +901,7 @@ type QuorumLoss struct {
 
 func (x *QuorumLoss) Reset() {
 	*x = QuorumLoss{}
-	mi := &file_furrow_v1_overview_api_proto_msgTypes[7]
+	mi := &file_furrow_v1_overview_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +913,7 @@ func (x *QuorumLoss) String() string {
 func (*QuorumLoss) ProtoMessage() {}
 
 func (x *QuorumLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_overview_api_proto_msgTypes[7]
+	mi := &file_furrow_v1_overview_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +926,7 @@ func (x *QuorumLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumLoss.ProtoReflect.Descriptor instead.
 func (*QuorumLoss) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_overview_api_proto_rawDescGZIP(), []int{7}
+	return file_furrow_v1_overview_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *QuorumLoss) GetDurationMs() uint64 {
@@ -802,10 +947,13 @@ var File_furrow_v1_overview_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_overview_api_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfurrow/v1/overview_api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/cluster_api.proto\x1a\x1afurrow/v1/health_api.proto\x1a\x1cfurrow/v1/per_node_api.proto\x1a\x18furrow/v1/pipeline.proto\x1a\x1cfurrow/v1/pipeline_api.proto\x1a\x19furrow/v1/radio_api.proto\x1a\x1afurrow/v1/secret_api.proto\"H\n" +
+	"\x1cfurrow/v1/overview_api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/cluster_api.proto\x1a\x1afurrow/v1/health_api.proto\x1a\x1bfurrow/v1/latency_api.proto\x1a\x1cfurrow/v1/per_node_api.proto\x1a\x18furrow/v1/pipeline.proto\x1a\x1cfurrow/v1/pipeline_api.proto\x1a\x19furrow/v1/radio_api.proto\x1a\x1afurrow/v1/secret_api.proto\"\x9f\x01\n" +
 	"\x12GetOverviewRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x16\n" +
-	"\x06filter\x18\x02 \x01(\tR\x06filter\"\x94\x05\n" +
+	"\x06filter\x18\x02 \x01(\tR\x06filter\x12\x16\n" +
+	"\x06health\x18\x03 \x01(\tR\x06health\x12\x16\n" +
+	"\x06offset\x18\x04 \x01(\rR\x06offset\x12%\n" +
+	"\x0eexpanded_event\x18\x05 \x01(\x04R\rexpandedEvent\"\xac\x05\n" +
 	"\bOverview\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1f\n" +
 	"\vis_detached\x18\x02 \x01(\bR\n" +
@@ -816,7 +964,8 @@ const file_furrow_v1_overview_api_proto_rawDesc = "" +
 	"\x05nodes\x18\x05 \x03(\v2\x0f.furrow.v1.NodeR\x05nodes\x12/\n" +
 	"\bactivity\x18\x06 \x01(\v2\x13.furrow.v1.ActivityR\bactivity\x12%\n" +
 	"\x0epipeline_count\x18\a \x01(\rR\rpipelineCount\x126\n" +
-	"\x17matching_pipeline_count\x18\b \x01(\rR\x15matchingPipelineCount\x128\n" +
+	"\x17matching_pipeline_count\x18\b \x01(\rR\x15matchingPipelineCount\x12\x16\n" +
+	"\x06offset\x18\r \x01(\rR\x06offset\x128\n" +
 	"\tpipelines\x18\t \x03(\v2\x1a.furrow.v1.PipelineSummaryR\tpipelines\x121\n" +
 	"\x06detail\x18\n" +
 	" \x01(\v2\x19.furrow.v1.PipelineDetailR\x06detail\x12(\n" +
@@ -825,7 +974,7 @@ const file_furrow_v1_overview_api_proto_rawDesc = "" +
 	"\x05radio\x18n \x01(\v2\x16.furrow.v1.RadioStatusR\x05radio\x1a?\n" +
 	"\x11HealthCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xa5\x03\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xca\x03\n" +
 	"\bActivity\x12D\n" +
 	"\vtask_counts\x18\x01 \x03(\v2#.furrow.v1.Activity.TaskCountsEntryR\n" +
 	"taskCounts\x12#\n" +
@@ -835,7 +984,8 @@ const file_furrow_v1_overview_api_proto_rawDesc = "" +
 	"input_rate\x18\x04 \x01(\x02R\tinputRate\x12\x1f\n" +
 	"\voutput_rate\x18\x05 \x01(\x02R\n" +
 	"outputRate\x12#\n" +
-	"\rbacklog_count\x18\x06 \x01(\x04R\fbacklogCount\x12&\n" +
+	"\rbacklog_count\x18\x06 \x01(\x04R\fbacklogCount\x12#\n" +
+	"\rspooled_count\x18\t \x01(\x04R\fspooledCount\x12&\n" +
 	"\x0fis_rate_partial\x18\a \x01(\bR\risRatePartial\x12,\n" +
 	"\x12is_backlog_partial\x18\b \x01(\bR\x10isBacklogPartial\x1a=\n" +
 	"\x0fTaskCountsEntry\x12\x10\n" +
@@ -844,7 +994,7 @@ const file_furrow_v1_overview_api_proto_rawDesc = "" +
 	"\x0fPipelineSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
 	"\bactivity\x18\x02 \x01(\v2\x13.furrow.v1.ActivityR\bactivity\x12)\n" +
-	"\x06health\x18\x03 \x01(\v2\x11.furrow.v1.HealthR\x06health\"\xc6\x02\n" +
+	"\x06health\x18\x03 \x01(\v2\x11.furrow.v1.HealthR\x06health\"\xf7\x02\n" +
 	"\x0ePipelineDetail\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1b\n" +
@@ -853,7 +1003,8 @@ const file_furrow_v1_overview_api_proto_rawDesc = "" +
 	"\x06stages\x18\x04 \x03(\v2\x17.furrow.v1.StageSummaryR\x06stages\x12+\n" +
 	"\x05tasks\x18\x05 \x03(\v2\x15.furrow.v1.TaskStatusR\x05tasks\x12)\n" +
 	"\x06health\x18\x06 \x01(\v2\x11.furrow.v1.HealthR\x06health\x12,\n" +
-	"\asecrets\x18\xf0\x01 \x03(\v2\x11.furrow.v1.SecretR\asecrets\"\x8d\x02\n" +
+	"\asecrets\x18\xf0\x01 \x03(\v2\x11.furrow.v1.SecretR\asecrets\x12/\n" +
+	"\x06spools\x18\a \x03(\v2\x17.furrow.v1.SpoolBacklogR\x06spools\"\xc0\x02\n" +
 	"\fStageSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06inputs\x18\x02 \x03(\tR\x06inputs\x12 \n" +
@@ -861,7 +1012,8 @@ const file_furrow_v1_overview_api_proto_rawDesc = "" +
 	"\bactivity\x18\x04 \x01(\v2\x13.furrow.v1.ActivityR\bactivity\x12)\n" +
 	"\x06health\x18\x05 \x01(\v2\x11.furrow.v1.HealthR\x06health\x12\x1d\n" +
 	"\tconnector\x18\xe6\x01 \x01(\tR\tconnector\x124\n" +
-	"\bper_node\x18\xdc\x01 \x01(\v2\x18.furrow.v1.PerNodeStatusR\aperNode\"\xfa\x03\n" +
+	"\bper_node\x18\xdc\x01 \x01(\v2\x18.furrow.v1.PerNodeStatusR\aperNode\x121\n" +
+	"\alatency\x18\x06 \x01(\v2\x17.furrow.v1.StageLatencyR\alatency\"\xb6\x04\n" +
 	"\x05Event\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x04R\x05ageMs\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x12\n" +
@@ -880,8 +1032,16 @@ const file_furrow_v1_overview_api_proto_rawDesc = "" +
 	"\toutage_ms\x18\v \x01(\x04H\x01R\boutageMs\x88\x01\x01\x12*\n" +
 	"\x11is_outage_partial\x18\f \x01(\bR\x0fisOutagePartial\x127\n" +
 	"\vquorum_loss\x18\xa0\x01 \x01(\v2\x15.furrow.v1.QuorumLossR\n" +
-	"quorumLossB\x0e\n" +
+	"quorumLoss\x12\x0e\n" +
+	"\x02id\x18\r \x01(\x04R\x02id\x12*\n" +
+	"\x05tasks\x18\x0e \x03(\v2\x14.furrow.v1.EventTaskR\x05tasksB\x0e\n" +
 	"\f_recovery_msB\f\n" +
+	"\n" +
+	"_outage_ms\"l\n" +
+	"\tEventTask\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
+	"\tnew_owner\x18\x02 \x01(\tR\bnewOwner\x12 \n" +
+	"\toutage_ms\x18\x03 \x01(\x04H\x00R\boutageMs\x88\x01\x01B\f\n" +
 	"\n" +
 	"_outage_ms\"L\n" +
 	"\n" +
@@ -903,7 +1063,7 @@ func file_furrow_v1_overview_api_proto_rawDescGZIP() []byte {
 	return file_furrow_v1_overview_api_proto_rawDescData
 }
 
-var file_furrow_v1_overview_api_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_furrow_v1_overview_api_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_furrow_v1_overview_api_proto_goTypes = []any{
 	(*GetOverviewRequest)(nil), // 0: furrow.v1.GetOverviewRequest
 	(*Overview)(nil),           // 1: furrow.v1.Overview
@@ -912,42 +1072,48 @@ var file_furrow_v1_overview_api_proto_goTypes = []any{
 	(*PipelineDetail)(nil),     // 4: furrow.v1.PipelineDetail
 	(*StageSummary)(nil),       // 5: furrow.v1.StageSummary
 	(*Event)(nil),              // 6: furrow.v1.Event
-	(*QuorumLoss)(nil),         // 7: furrow.v1.QuorumLoss
-	nil,                        // 8: furrow.v1.Overview.HealthCountsEntry
-	nil,                        // 9: furrow.v1.Activity.TaskCountsEntry
-	(*Node)(nil),               // 10: furrow.v1.Node
-	(*RadioStatus)(nil),        // 11: furrow.v1.RadioStatus
-	(*Health)(nil),             // 12: furrow.v1.Health
-	(Priority)(0),              // 13: furrow.v1.Priority
-	(*TaskStatus)(nil),         // 14: furrow.v1.TaskStatus
-	(*Secret)(nil),             // 15: furrow.v1.Secret
-	(*PerNodeStatus)(nil),      // 16: furrow.v1.PerNodeStatus
+	(*EventTask)(nil),          // 7: furrow.v1.EventTask
+	(*QuorumLoss)(nil),         // 8: furrow.v1.QuorumLoss
+	nil,                        // 9: furrow.v1.Overview.HealthCountsEntry
+	nil,                        // 10: furrow.v1.Activity.TaskCountsEntry
+	(*Node)(nil),               // 11: furrow.v1.Node
+	(*RadioStatus)(nil),        // 12: furrow.v1.RadioStatus
+	(*Health)(nil),             // 13: furrow.v1.Health
+	(Priority)(0),              // 14: furrow.v1.Priority
+	(*TaskStatus)(nil),         // 15: furrow.v1.TaskStatus
+	(*Secret)(nil),             // 16: furrow.v1.Secret
+	(*SpoolBacklog)(nil),       // 17: furrow.v1.SpoolBacklog
+	(*PerNodeStatus)(nil),      // 18: furrow.v1.PerNodeStatus
+	(*StageLatency)(nil),       // 19: furrow.v1.StageLatency
 }
 var file_furrow_v1_overview_api_proto_depIdxs = []int32{
-	10, // 0: furrow.v1.Overview.nodes:type_name -> furrow.v1.Node
+	11, // 0: furrow.v1.Overview.nodes:type_name -> furrow.v1.Node
 	2,  // 1: furrow.v1.Overview.activity:type_name -> furrow.v1.Activity
 	3,  // 2: furrow.v1.Overview.pipelines:type_name -> furrow.v1.PipelineSummary
 	4,  // 3: furrow.v1.Overview.detail:type_name -> furrow.v1.PipelineDetail
 	6,  // 4: furrow.v1.Overview.events:type_name -> furrow.v1.Event
-	8,  // 5: furrow.v1.Overview.health_counts:type_name -> furrow.v1.Overview.HealthCountsEntry
-	11, // 6: furrow.v1.Overview.radio:type_name -> furrow.v1.RadioStatus
-	9,  // 7: furrow.v1.Activity.task_counts:type_name -> furrow.v1.Activity.TaskCountsEntry
+	9,  // 5: furrow.v1.Overview.health_counts:type_name -> furrow.v1.Overview.HealthCountsEntry
+	12, // 6: furrow.v1.Overview.radio:type_name -> furrow.v1.RadioStatus
+	10, // 7: furrow.v1.Activity.task_counts:type_name -> furrow.v1.Activity.TaskCountsEntry
 	2,  // 8: furrow.v1.PipelineSummary.activity:type_name -> furrow.v1.Activity
-	12, // 9: furrow.v1.PipelineSummary.health:type_name -> furrow.v1.Health
-	13, // 10: furrow.v1.PipelineDetail.priority:type_name -> furrow.v1.Priority
+	13, // 9: furrow.v1.PipelineSummary.health:type_name -> furrow.v1.Health
+	14, // 10: furrow.v1.PipelineDetail.priority:type_name -> furrow.v1.Priority
 	5,  // 11: furrow.v1.PipelineDetail.stages:type_name -> furrow.v1.StageSummary
-	14, // 12: furrow.v1.PipelineDetail.tasks:type_name -> furrow.v1.TaskStatus
-	12, // 13: furrow.v1.PipelineDetail.health:type_name -> furrow.v1.Health
-	15, // 14: furrow.v1.PipelineDetail.secrets:type_name -> furrow.v1.Secret
-	2,  // 15: furrow.v1.StageSummary.activity:type_name -> furrow.v1.Activity
-	12, // 16: furrow.v1.StageSummary.health:type_name -> furrow.v1.Health
-	16, // 17: furrow.v1.StageSummary.per_node:type_name -> furrow.v1.PerNodeStatus
-	7,  // 18: furrow.v1.Event.quorum_loss:type_name -> furrow.v1.QuorumLoss
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	15, // 12: furrow.v1.PipelineDetail.tasks:type_name -> furrow.v1.TaskStatus
+	13, // 13: furrow.v1.PipelineDetail.health:type_name -> furrow.v1.Health
+	16, // 14: furrow.v1.PipelineDetail.secrets:type_name -> furrow.v1.Secret
+	17, // 15: furrow.v1.PipelineDetail.spools:type_name -> furrow.v1.SpoolBacklog
+	2,  // 16: furrow.v1.StageSummary.activity:type_name -> furrow.v1.Activity
+	13, // 17: furrow.v1.StageSummary.health:type_name -> furrow.v1.Health
+	18, // 18: furrow.v1.StageSummary.per_node:type_name -> furrow.v1.PerNodeStatus
+	19, // 19: furrow.v1.StageSummary.latency:type_name -> furrow.v1.StageLatency
+	8,  // 20: furrow.v1.Event.quorum_loss:type_name -> furrow.v1.QuorumLoss
+	7,  // 21: furrow.v1.Event.tasks:type_name -> furrow.v1.EventTask
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_overview_api_proto_init() }
@@ -957,19 +1123,21 @@ func file_furrow_v1_overview_api_proto_init() {
 	}
 	file_furrow_v1_cluster_api_proto_init()
 	file_furrow_v1_health_api_proto_init()
+	file_furrow_v1_latency_api_proto_init()
 	file_furrow_v1_per_node_api_proto_init()
 	file_furrow_v1_pipeline_proto_init()
 	file_furrow_v1_pipeline_api_proto_init()
 	file_furrow_v1_radio_api_proto_init()
 	file_furrow_v1_secret_api_proto_init()
 	file_furrow_v1_overview_api_proto_msgTypes[6].OneofWrappers = []any{}
+	file_furrow_v1_overview_api_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_v1_overview_api_proto_rawDesc), len(file_furrow_v1_overview_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -369,7 +369,7 @@ func (x *GetPipelineRequest) GetConfirm() bool {
 
 type ListPipelinesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Ask all task owners for the health of the pipelines.
+	// Ask all live nodes for the health of the pipelines.
 	WithHealth    bool `protobuf:"varint,1,opt,name=with_health,json=withHealth,proto3" json:"with_health,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -510,7 +510,11 @@ type PipelineStatus struct {
 	Priority      Priority               `protobuf:"varint,170,opt,name=priority,proto3,enum=furrow.v1.Priority" json:"priority,omitempty"`
 	Tasks         []*TaskStatus          `protobuf:"bytes,5,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	PerNodeStages []*PerNodeStatus       `protobuf:"bytes,220,rep,name=per_node_stages,json=perNodeStages,proto3" json:"per_node_stages,omitempty"`
-	Health        *Health                `protobuf:"bytes,50,opt,name=health,proto3" json:"health,omitempty"`
+	// One for each stage.
+	Latencies []*StageLatency `protobuf:"bytes,6,rep,name=latencies,proto3" json:"latencies,omitempty"`
+	// At most 20, by lag, worst first.
+	Spools        []*SpoolBacklog `protobuf:"bytes,7,rep,name=spools,proto3" json:"spools,omitempty"`
+	Health        *Health         `protobuf:"bytes,50,opt,name=health,proto3" json:"health,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -590,6 +594,20 @@ func (x *PipelineStatus) GetTasks() []*TaskStatus {
 func (x *PipelineStatus) GetPerNodeStages() []*PerNodeStatus {
 	if x != nil {
 		return x.PerNodeStages
+	}
+	return nil
+}
+
+func (x *PipelineStatus) GetLatencies() []*StageLatency {
+	if x != nil {
+		return x.Latencies
+	}
+	return nil
+}
+
+func (x *PipelineStatus) GetSpools() []*SpoolBacklog {
+	if x != nil {
+		return x.Spools
 	}
 	return nil
 }
@@ -1156,7 +1174,7 @@ var File_furrow_v1_pipeline_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_pipeline_api_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfurrow/v1/pipeline_api.proto\x12\tfurrow.v1\x1a\x1afurrow/v1/event_time.proto\x1a\x1afurrow/v1/health_api.proto\x1a\x1cfurrow/v1/per_node_api.proto\x1a\x18furrow/v1/pipeline.proto\"\x99\x02\n" +
+	"\x1cfurrow/v1/pipeline_api.proto\x12\tfurrow.v1\x1a\x1afurrow/v1/event_time.proto\x1a\x1afurrow/v1/health_api.proto\x1a\x1bfurrow/v1/latency_api.proto\x1a\x1cfurrow/v1/per_node_api.proto\x1a\x18furrow/v1/pipeline.proto\"\x99\x02\n" +
 	"\bPipeline\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1a\n" +
@@ -1192,7 +1210,7 @@ const file_furrow_v1_pipeline_api_proto_rawDesc = "" +
 	"\x15ListPipelinesResponse\x121\n" +
 	"\tpipelines\x18\x01 \x03(\v2\x13.furrow.v1.PipelineR\tpipelines\".\n" +
 	"\x18GetPipelineStatusRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xba\x02\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xa2\x03\n" +
 	"\x0ePipelineStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1a\n" +
@@ -1200,7 +1218,9 @@ const file_furrow_v1_pipeline_api_proto_rawDesc = "" +
 	"\tis_paused\x18\x04 \x01(\bR\bisPaused\x120\n" +
 	"\bpriority\x18\xaa\x01 \x01(\x0e2\x13.furrow.v1.PriorityR\bpriority\x12+\n" +
 	"\x05tasks\x18\x05 \x03(\v2\x15.furrow.v1.TaskStatusR\x05tasks\x12A\n" +
-	"\x0fper_node_stages\x18\xdc\x01 \x03(\v2\x18.furrow.v1.PerNodeStatusR\rperNodeStages\x12)\n" +
+	"\x0fper_node_stages\x18\xdc\x01 \x03(\v2\x18.furrow.v1.PerNodeStatusR\rperNodeStages\x125\n" +
+	"\tlatencies\x18\x06 \x03(\v2\x17.furrow.v1.StageLatencyR\tlatencies\x12/\n" +
+	"\x06spools\x18\a \x03(\v2\x17.furrow.v1.SpoolBacklogR\x06spools\x12)\n" +
 	"\x06health\x182 \x01(\v2\x11.furrow.v1.HealthR\x06health\"\x90\x06\n" +
 	"\n" +
 	"TaskStatus\x12\x1a\n" +
@@ -1291,7 +1311,9 @@ var file_furrow_v1_pipeline_api_proto_goTypes = []any{
 	(*Health)(nil),                    // 17: furrow.v1.Health
 	(Priority)(0),                     // 18: furrow.v1.Priority
 	(*PerNodeStatus)(nil),             // 19: furrow.v1.PerNodeStatus
-	(*WatermarkStatus)(nil),           // 20: furrow.v1.WatermarkStatus
+	(*StageLatency)(nil),              // 20: furrow.v1.StageLatency
+	(*SpoolBacklog)(nil),              // 21: furrow.v1.SpoolBacklog
+	(*WatermarkStatus)(nil),           // 22: furrow.v1.WatermarkStatus
 }
 var file_furrow_v1_pipeline_api_proto_depIdxs = []int32{
 	15, // 0: furrow.v1.Pipeline.spec:type_name -> furrow.v1.PipelineSpec
@@ -1303,14 +1325,16 @@ var file_furrow_v1_pipeline_api_proto_depIdxs = []int32{
 	18, // 6: furrow.v1.PipelineStatus.priority:type_name -> furrow.v1.Priority
 	8,  // 7: furrow.v1.PipelineStatus.tasks:type_name -> furrow.v1.TaskStatus
 	19, // 8: furrow.v1.PipelineStatus.per_node_stages:type_name -> furrow.v1.PerNodeStatus
-	17, // 9: furrow.v1.PipelineStatus.health:type_name -> furrow.v1.Health
-	17, // 10: furrow.v1.TaskStatus.health:type_name -> furrow.v1.Health
-	20, // 11: furrow.v1.TaskStatus.watermark:type_name -> furrow.v1.WatermarkStatus
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	20, // 9: furrow.v1.PipelineStatus.latencies:type_name -> furrow.v1.StageLatency
+	21, // 10: furrow.v1.PipelineStatus.spools:type_name -> furrow.v1.SpoolBacklog
+	17, // 11: furrow.v1.PipelineStatus.health:type_name -> furrow.v1.Health
+	17, // 12: furrow.v1.TaskStatus.health:type_name -> furrow.v1.Health
+	22, // 13: furrow.v1.TaskStatus.watermark:type_name -> furrow.v1.WatermarkStatus
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_pipeline_api_proto_init() }
@@ -1320,6 +1344,7 @@ func file_furrow_v1_pipeline_api_proto_init() {
 	}
 	file_furrow_v1_event_time_proto_init()
 	file_furrow_v1_health_api_proto_init()
+	file_furrow_v1_latency_api_proto_init()
 	file_furrow_v1_per_node_api_proto_init()
 	file_furrow_v1_pipeline_proto_init()
 	file_furrow_v1_pipeline_api_proto_msgTypes[8].OneofWrappers = []any{}

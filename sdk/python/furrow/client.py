@@ -20,6 +20,7 @@ from furrow._messages import Publication
 from furrow._metadata import NO_HEADERS
 from furrow._producer import Producer
 from furrow._spool import DEFAULT_SPOOL_ADDRESS, SpoolProducer
+from furrow._status import PipelineStatus, Quantiles, StageLatency, decode_status
 
 __all__ = [
     "Client",
@@ -27,11 +28,14 @@ __all__ = [
     "FurrowError",
     "LocalConsumer",
     "LocalResult",
+    "PipelineStatus",
     "Producer",
     "Publication",
+    "Quantiles",
     "Result",
     "Secret",
     "SpoolProducer",
+    "StageLatency",
 ]
 
 
@@ -227,6 +231,10 @@ class Client:
         """Read the outputs of a per-node stage on the node at address, which needs no other node for that."""
         with closing(self._connection.copy_for_node(address)) as connection:
             yield LocalConsumer(connection, pipeline, stage, name, dead_letters)
+
+    def get_pipeline_status(self, pipeline: str) -> PipelineStatus:
+        """Return the health of a pipeline, and the backlog and the queue, handler and commit time of each stage."""
+        return decode_status(self._connection.call_procedure("GetPipelineStatus", {"name": pipeline}))
 
     def set_secret(self, name: str, value: str) -> None:
         """Create a secret, or replace its value and so restart the tasks that use it."""

@@ -29,9 +29,13 @@ type Subject struct {
 	Task   ident.TaskID
 }
 
+func computeToleratedDelay(stage *furrowv1.StageSpec) time.Duration {
+	return max(minToleratedDelay, time.Duration(stage.GetTimeoutMs())*time.Millisecond/timeoutDivisor)
+}
+
 // assessTask returns the health of a task that this node owns.
 func assessTask(subject Subject, status TaskStatus) *furrowv1.Health {
-	toleratedDelay := max(minToleratedDelay, time.Duration(subject.getStage().GetTimeoutMs())*time.Millisecond/timeoutDivisor)
+	toleratedDelay := computeToleratedDelay(subject.getStage())
 	idleTime := max(status.inputDelay.idleTime, status.CallTime)
 	inputLag, outputLag := max(status.inputDelay.lag, idleTime), time.Duration(0)
 	var lateConsumer taskstatus.Consumer

@@ -7,7 +7,9 @@ package health
 import (
 	"cmp"
 	"slices"
+	"strings"
 
+	"furrow.example/furrow/errcode"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
@@ -25,6 +27,14 @@ const (
 
 // statesBySeverity lists a cause after its effects: a failed or blocked task makes the tasks before it late.
 var statesBySeverity = []string{Healthy, Paused, Unknown, DeadLettering, Late, Stalled, Blocked, Failed}
+
+// CheckState refuses a filter that is no value of furrowv1.Health.State.
+func CheckState(state string) error {
+	if slices.Contains(statesBySeverity, state) {
+		return nil
+	}
+	return errcode.New(errcode.InvalidArgument, "health %.64q is unknown; expected one of %s", state, strings.Join(statesBySeverity, ", "))
+}
 
 // GetSeverity returns 0 for Healthy, and a higher number for each worse state.
 func GetSeverity(state string) int {

@@ -5,13 +5,14 @@ import (
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/spool"
 	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/platform"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
 const (
-	sampleInterval = 5 * time.Second
+	sampleInterval = time.Second
 	// recentDeadLetterAge is how long a dead letter counts after a consumer has acknowledged it.
 	recentDeadLetterAge = time.Minute
 )
@@ -38,17 +39,20 @@ type TaskStatus struct {
 	hasOwnDeadLetter bool
 }
 
-// Monitor samples the counts of this node's tasks, so that the message path measures nothing. Its measurements of a
-// task start anew with each epoch.
+// Monitor samples the counts of this node's tasks and spools. Its measurements of a task start anew with each epoch.
 type Monitor struct {
 	// DescribeDownloads, if not nil, is artifact.Service.DescribeDownloads.
 	DescribeDownloads func(stage *furrowv1.StageSpec) string
+	// ListSpoolBacklogs is spool.Service.ListBacklogs. By default it returns none.
+	ListSpoolBacklogs func() []spool.Backlog
 
-	clock     platform.Clock
-	state     *controlstate.State
-	runner    Runner
-	detection *detectionTimer
-	histories map[ident.TaskID]taskHistory
+	nodeName      string
+	spoolProgress map[spoolKey]progress
+	clock         platform.Clock
+	state         *controlstate.State
+	runner        Runner
+	detection     *detectionTimer
+	histories     map[ident.TaskID]taskHistory
 }
 
 type taskHistory struct {
@@ -68,7 +72,8 @@ type consumerKey struct {
 
 // NewMonitor starts to sample the tasks of runner.
 func NewMonitor(env platform.Env, control Control, detector Detector, runner Runner) *Monitor {
-	m := &Monitor{clock: env.Clock, state: control.State(), runner: runner, detection: newDetectionTimer(env, control, detector)}
+	m := &Monitor{nodeName: env.Self.Name, clock: env.Clock, state: control.State(), runner: runner, detection: newDetectionTimer(env, control, detector)}
+	m.ListSpoolBacklogs = func() []spool.Backlog { return nil }
 	m.clock.AfterFunc(sampleInterval, m.sampleTasks)
 	return m
 }
@@ -137,6 +142,7 @@ func (m *Monitor) sampleTasks() {
 		histories[status.Task] = history
 	}
 	m.histories = histories
+	m.sampleSpools(now)
 }
 
 // countInputs counts a task that cannot run as having a waiting input, because it may not know its backlog.

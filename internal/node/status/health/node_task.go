@@ -7,7 +7,7 @@ import (
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
-// AssessNodeTask returns the health of the task of a per-node stage. A backlog is no problem, because its node may have been out of range.
+// AssessNodeTask returns the health of the task of a per-node stage. Its backlog is in spools, which Monitor.ListSpools assesses.
 func AssessNodeTask(status *furrowv1.NodeTaskStatus) *furrowv1.Health {
 	describe := func(state, reason, remedy string) *furrowv1.Health {
 		return &furrowv1.Health{State: state, Cause: fmt.Sprintf("%s on node %s: %s", status.GetStage(), status.GetNode(), reason), Remedy: remedy}

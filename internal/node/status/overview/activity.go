@@ -23,6 +23,7 @@ func addActivity(sum, part *furrowv1.Activity) {
 	sum.InputRate += part.GetInputRate()
 	sum.OutputRate += part.GetOutputRate()
 	sum.BacklogCount += part.GetBacklogCount()
+	sum.SpooledCount += part.GetSpooledCount()
 	sum.IsRatePartial = sum.GetIsRatePartial() || part.GetIsRatePartial()
 	sum.IsBacklogPartial = sum.GetIsBacklogPartial() || part.GetIsBacklogPartial()
 }

@@ -3,6 +3,7 @@ package overview
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"furrow.example/furrow/internal/model/ident"
@@ -17,6 +18,7 @@ const (
 
 // event is one entry of the timeline. For a failure, member is the incarnation that stopped.
 type event struct {
+	id     uint64
 	time   time.Duration
 	kind   string
 	member ident.Member
@@ -84,7 +86,7 @@ func (e *event) collectMeasurements(samples *sampler) {
 }
 
 func (e *event) describeEvent(state *controlstate.State, now time.Duration) *furrowv1.Event {
-	description := &furrowv1.Event{AgeMs: uint64((now - e.time).Milliseconds()), Kind: e.kind, Node: e.member.Name}
+	description := &furrowv1.Event{Id: e.id, AgeMs: uint64((now - e.time).Milliseconds()), Kind: e.kind, Node: e.member.Name}
 	var newOwners []string
 	var recoveryTime, lastEndTime time.Duration
 	isMeasured := true
@@ -117,6 +119,21 @@ func (e *event) describeEvent(state *controlstate.State, now time.Duration) *fur
 		description.QuorumLoss = e.quorumLoss.describeLoss()
 	}
 	return description
+}
+
+// describeTasks returns the tasks that still exist, sorted by name.
+func (e *event) describeTasks(state *controlstate.State) (tasks []*furrowv1.EventTask) {
+	for _, task := range e.tasks {
+		for _, name := range appendTaskName(nil, state, task.id) {
+			description := &furrowv1.EventTask{Name: name, NewOwner: task.newOwner}
+			if task.isMeasured {
+				description.OutageMs = new(uint64((e.detectionTime + task.waitTime + task.recoveryTime).Milliseconds()))
+			}
+			tasks = append(tasks, description)
+		}
+	}
+	slices.SortFunc(tasks, func(a, b *furrowv1.EventTask) int { return strings.Compare(a.GetName(), b.GetName()) })
+	return tasks
 }
 
 // appendTaskName adds nothing for a deleted task, or beyond maxNamedTaskCount.

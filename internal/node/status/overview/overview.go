@@ -50,6 +50,8 @@ type Service struct {
 	scheduler Scheduler
 	sampler   *sampler
 	timeline  *timeline
+	// spools is derived from the samples at each refresh.
+	spools map[ident.PipelineID]SpoolList
 }
 
 // New starts to record the timeline.
@@ -72,9 +74,10 @@ func (s *Service) DescribeCluster(request *furrowv1.GetOverviewRequest, done fun
 		for _, task := range s.state.TasksOfPipeline(pipeline.ID) {
 			preferredNodes = append(preferredNodes, task.Owner.Name)
 		}
-		preferredNodes = append(preferredNodes, ListPerNodeHosts(s.state.Nodes(), pipeline)...)
+		preferredNodes = slices.Concat(preferredNodes, ListPerNodeHosts(s.state.Nodes(), pipeline), s.spools[pipeline.ID].listNodes())
 	}
 	s.sampler.refreshSamples(preferredNodes, func() {
+		s.spools = GroupSpools(s.sampler.listReports())
 		overview := &furrowv1.Overview{HealthCounts: map[string]uint32{}, Activity: newActivity()}
 		s.addPipelines(overview, s.state.Pipelines(), strings.ToLower(request.GetFilter()), func() {
 			s.finishOverview(overview, request)
@@ -92,7 +95,8 @@ func (s *Service) addPipelines(overview *furrowv1.Overview, pipelines []*control
 		}
 		tasks := s.inspectTasks(pipeline)
 		summary := &furrowv1.PipelineSummary{Name: pipeline.Spec.GetName(), Activity: sumPipeline(pipeline, tasks), Health: summarizeHealth(tasks)}
-		summary.Health = AddNodeTaskHealth(summary.Health, s.summarizeNodeTasks(pipeline)...)
+		summary.Health = s.completeHealth(summary.GetHealth(), pipeline)
+		s.spools[pipeline.ID].addTo(summary.GetActivity())
 		overview.PipelineCount++
 		overview.HealthCounts[summary.GetHealth().GetState()]++
 		addActivity(overview.GetActivity(), summary.GetActivity())
@@ -110,19 +114,24 @@ func (s *Service) addPipelines(overview *furrowv1.Overview, pipelines []*control
 func (s *Service) finishOverview(overview *furrowv1.Overview, request *furrowv1.GetOverviewRequest) {
 	overview.Node, overview.IsDetached, overview.VoterCount = s.env.Self.Name, !s.control.IsConnected(), uint32(len(s.state.Voters()))
 	overview.MaxSampleAgeMs = uint64(s.sampler.getMaxAge().Milliseconds())
-	overview.Nodes, overview.Events = s.describeSampledNodes(), s.timeline.describeEvents(s.sampler)
+	overview.Nodes, overview.Events = s.describeSampledNodes(), s.timeline.describeEvents(s.sampler, request.GetExpandedEvent())
 	overview.Radio = DescribeRadio(s.state)
 	matches := slices.DeleteFunc(overview.GetPipelines(), func(summary *furrowv1.PipelineSummary) bool {
 		_, found := s.state.PipelineByName(summary.GetName())
-		return !found
+		return !found || request.GetHealth() != "" && summary.GetHealth().GetState() != request.GetHealth()
 	})
 	slices.SortFunc(matches, func(a, b *furrowv1.PipelineSummary) int {
 		return cmp.Or(health.CompareSeverity(b.GetHealth(), a.GetHealth()), cmp.Compare(a.GetName(), b.GetName()))
 	})
-	overview.MatchingPipelineCount, overview.Pipelines = uint32(len(matches)), matches[:min(len(matches), maxListedPipelines)]
+	overview.MatchingPipelineCount, overview.Offset = uint32(len(matches)), request.GetOffset()
+	if overview.GetOffset() >= overview.GetMatchingPipelineCount() {
+		overview.Offset = uint32(max(0, len(matches)-1) / maxListedPipelines * maxListedPipelines)
+	}
+	matches = matches[overview.GetOffset():]
+	overview.Pipelines = matches[:min(len(matches), maxListedPipelines)]
 	for _, summary := range overview.GetPipelines() {
 		pipeline, _ := s.state.PipelineByName(summary.GetName())
-		summary.Health = AddNodeTaskHealth(s.explainHealth(s.inspectTasks(pipeline)), s.summarizeNodeTasks(pipeline)...)
+		summary.Health = s.completeHealth(s.explainHealth(s.inspectTasks(pipeline)), pipeline)
 	}
 
 	name := request.GetPipeline()

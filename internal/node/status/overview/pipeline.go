@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/status/health"
@@ -31,25 +32,38 @@ func (s *Service) explainHealth(tasks []inspectedTask) *furrowv1.Health {
 	return summary
 }
 
+// completeHealth returns the health of a pipeline whose replicated tasks have taskHealth.
+func (s *Service) completeHealth(taskHealth *furrowv1.Health, pipeline *controlstate.Pipeline) *furrowv1.Health {
+	return CompleteHealth(taskHealth, s.summarizeNodeTasks(pipeline), s.spools[pipeline.ID], s.control.IsConnected())
+}
+
+// CompleteHealth returns the health of a pipeline whose replicated tasks have taskHealth. hasQuorum describes the serving node.
+func CompleteHealth(taskHealth *furrowv1.Health, perNode []*furrowv1.PerNodeStatus, spools SpoolList, hasQuorum bool) *furrowv1.Health {
+	summary := spools.AddHealth(AddNodeTaskHealth(taskHealth, perNode...))
+	if !hasQuorum {
+		return health.AddQuorumRemedy(summary)
+	}
+	return summary
+}
+
 func (s *Service) describePipeline(pipeline *controlstate.Pipeline) *furrowv1.PipelineDetail {
-	tasks := s.inspectTasks(pipeline)
+	tasks, perNode, spools := s.inspectTasks(pipeline), s.summarizeNodeTasks(pipeline), s.spools[pipeline.ID]
 	detail := &furrowv1.PipelineDetail{
-		Name: pipeline.Spec.GetName(), Revision: pipeline.Revision, IsPaused: pipeline.IsPaused, Health: s.explainHealth(tasks),
-		Priority: pipeline.Spec.GetPriority(),
+		Name: pipeline.Spec.GetName(), Revision: pipeline.Revision, IsPaused: pipeline.IsPaused, Priority: pipeline.Spec.GetPriority(),
+		Health: CompleteHealth(s.explainHealth(tasks), perNode, spools, s.control.IsConnected()), Spools: spools.CopyWorst(),
 	}
-	perNode := s.summarizeNodeTasks(pipeline)
-	detail.Health = AddNodeTaskHealth(detail.Health, perNode...)
-	tasksByStage := make([][]inspectedTask, len(pipeline.Spec.GetStages()))
+	tasksByStage, owners := make([][]inspectedTask, len(pipeline.Spec.GetStages())), map[ident.TaskID]string{}
 	for _, task := range tasks {
-		tasksByStage[task.ID.StageIndex()] = append(tasksByStage[task.ID.StageIndex()], task)
+		tasksByStage[task.ID.StageIndex()], owners[task.ID] = append(tasksByStage[task.ID.StageIndex()], task), task.Owner.Name
 	}
+	latencies := SummarizeLatency(pipeline, owners, s.sampler.listReports(), spools)
 	for index, stage := range pipeline.Spec.GetStages() {
 		if pipeline.IsStageDeleted(index) {
 			continue
 		}
 		summary := &furrowv1.StageSummary{
 			Name: stage.GetName(), Inputs: stage.GetInputs(), Parallelism: stage.GetParallelism(), Connector: spec.DescribeConnector(stage),
-			Activity: newActivity(), Health: s.explainHealth(tasksByStage[index]),
+			Activity: newActivity(), Health: s.explainHealth(tasksByStage[index]), Latency: latencies[len(detail.GetStages())],
 		}
 		for _, task := range tasksByStage[index] {
 			addTask(summary.GetActivity(), task, true, true)
@@ -57,6 +71,9 @@ func (s *Service) describePipeline(pipeline *controlstate.Pipeline) *furrowv1.Pi
 		if index := slices.IndexFunc(perNode, func(other *furrowv1.PerNodeStatus) bool { return other.GetStage() == stage.GetName() }); index >= 0 {
 			summary.PerNode, summary.Health = perNode[index], AddNodeTaskHealth(summary.Health, perNode[index])
 		}
+		own := spools.selectStage(stage.GetName())
+		own.addTo(summary.GetActivity())
+		summary.Health = own.AddHealth(summary.GetHealth())
 		detail.Stages = append(detail.Stages, summary)
 	}
 	slices.SortStableFunc(tasks, func(a, b inspectedTask) int {

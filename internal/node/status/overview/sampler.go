@@ -71,7 +71,7 @@ func (s *sampler) refreshSamples(preferredNodes []string, done func()) {
 		s.nodes[name] = cmp.Or(s.nodes[name], &nodeSample{})
 		s.nodes[name].queryTime = now
 	}
-	s.reporter.CollectReports(names, &querypb.Request{AllTasks: true}, func(reports map[string]*querypb.Report) {
+	s.reporter.CollectReports(names, &querypb.Request{AllTasks: true, WithLatency: true}, func(reports map[string]*querypb.Report) {
 		for _, name := range names {
 			s.storeReport(name, now, reports[name])
 		}
@@ -180,6 +180,17 @@ func (s *sampler) findReport(name string) (report *querypb.Report, isSampled boo
 		return sample.report, true
 	}
 	return nil, false
+}
+
+// listReports returns the current report of each node that answers.
+func (s *sampler) listReports() map[string]*querypb.Report {
+	reports := make(map[string]*querypb.Report, len(s.nodes))
+	for name := range s.nodes {
+		if report, _ := s.findReport(name); report != nil {
+			reports[name] = report
+		}
+	}
+	return reports
 }
 
 func (s *sampler) isSilent(name string) bool {

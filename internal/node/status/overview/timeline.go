@@ -43,6 +43,7 @@ type timeline struct {
 	tasks map[ident.TaskID]*controlstate.Task
 
 	events        []*event
+	lastEventID   uint64
 	failoverCount uint64
 	absentNodes   absentNodes
 	// departedNodes holds the Down nodes that were drained. Their absence is intended.
@@ -197,7 +198,8 @@ func (t *timeline) findCause(owner ident.Member, isFailover bool) *event {
 }
 
 func (t *timeline) addEvent(kind string, member ident.Member) *event {
-	added := &event{time: t.env.Clock.Now(), kind: kind, member: member, quorumLoss: t.findRecentLoss()}
+	t.lastEventID++
+	added := &event{id: t.lastEventID, time: t.env.Clock.Now(), kind: kind, member: member, quorumLoss: t.findRecentLoss()}
 	added.uptime = added.time - t.startTime
 	if len(t.events) == maxEventCount {
 		t.events = slices.Delete(t.events, 0, 1)
@@ -206,10 +208,14 @@ func (t *timeline) addEvent(kind string, member ident.Member) *event {
 	return added
 }
 
-func (t *timeline) describeEvents(samples *sampler) (descriptions []*furrowv1.Event) {
+func (t *timeline) describeEvents(samples *sampler, expandedID uint64) (descriptions []*furrowv1.Event) {
 	for _, e := range slices.Backward(t.events) {
 		e.collectMeasurements(samples)
-		descriptions = append(descriptions, e.describeEvent(t.state, t.env.Clock.Now()))
+		description := e.describeEvent(t.state, t.env.Clock.Now())
+		if e.id == expandedID {
+			description.Tasks = e.describeTasks(t.state)
+		}
+		descriptions = append(descriptions, description)
 	}
 	return descriptions
 }

@@ -10,6 +10,7 @@ import (
 	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/replog/manifest"
+	"furrow.example/furrow/internal/node/dataplane/steptiming"
 	"furrow.example/furrow/internal/node/status/health"
 	"furrow.example/furrow/internal/node/status/query/querypb"
 	"furrow.example/furrow/internal/platform"
@@ -47,6 +48,12 @@ type Service struct {
 	SuspendPublishing func(suspensionID uint64, pipeline ident.PipelineID)
 	// ListSpools, if not nil, returns the spools of this node.
 	ListSpools func() []*furrowv1.Spool
+	// AssessSpools, if not nil, is health.Monitor.ListSpools.
+	AssessSpools func() []*furrowv1.SpoolBacklog
+	// ListSpoolNodes, if not nil, is runner.Service.ListSpoolNodes.
+	ListSpoolNodes func(ident.PipelineID) []string
+	// ListTimings, if not nil, is node.Node.ListTimings.
+	ListTimings func() []steptiming.Source
 	// ListNodeTasks, if not nil, is nodetask.Service.ListStatuses.
 	ListNodeTasks func(ident.PipelineID) []*furrowv1.NodeTaskStatus
 	// HasNeededArtifact, if not nil, reports artifact.Service.HasNeededCopy or secret.Service.HasNeededKey.

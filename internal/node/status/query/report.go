@@ -40,6 +40,7 @@ func (s *Service) sendReport(to string, requestID uint64, request *querypb.Reque
 		}
 	}
 	report.NodeTasks = s.selectNodeTasks(request)
+	s.addLatency(request, report)
 	if request.LogTask != nil && s.ReadLogs != nil {
 		report.Logs = s.ReadLogs(ident.TaskID(request.GetLogTask()), request.GetLogCursor())
 		report.Logs.Node = s.env.Self.Name

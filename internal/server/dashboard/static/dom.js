@@ -9,6 +9,14 @@ export function createSVGElement(tag, attributes, ...children) {
   return fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 }
 
+/** Returns a table whose first column names each row. It is hidden without rows. */
+export function createTable(className, columns, rows) {
+  const createCell = (cell, index) => createElement("td", index === 0 ? { class: "name" } : { "data-label": columns[index] }, cell);
+  return createElement("div", { class: `tasks ${className}`, hidden: rows.length === 0 && "" }, createElement("table", {},
+    createElement("thead", {}, createElement("tr", {}, columns.map((name) => createElement("th", {}, name)))),
+    rows.map((cells) => createElement("tbody", {}, createElement("tr", {}, cells.map(createCell))))));
+}
+
 /** Changes only what differs, so that a refresh keeps the focus, the selection, tooltips and scroll positions. */
 export function updateContent(container, ...children) {
   patchChildren(container, createElement("div", {}, children));

@@ -9,7 +9,7 @@ export const formatInputRate = (activity) => formatRate(activity.inputRate, acti
 
 export const formatOutputRate = (activity) => formatRate(activity.outputRate, activity.isRatePartial);
 
-function formatRate(rate, isPartial) {
+export function formatRate(rate, isPartial) {
   if (isPartial && !rate) return "…";
   return `${isPartial ? "≥" : ""}${compactFormat.format(rate ?? 0)}/s`;
 }
@@ -51,6 +51,9 @@ export function formatBacklog({ backlogCount, isBacklogPartial }) {
   if (!backlogCount) return isBacklogPartial ? "backlog unknown" : "no backlog";
   return `backlog ${isBacklogPartial ? "≥" : ""}${compactFormat.format(backlogCount)}`;
 }
+
+/** Returns "" if no message is spooled. */
+export const formatSpooled = ({ spooledCount }) => (spooledCount ? `${compactFormat.format(spooledCount)} spooled` : "");
 
 export const formatIfKnown = (value, format) => (value === undefined ? "–" : format(value));
 

@@ -1,10 +1,10 @@
 // Draws a pipeline as a layered graph, from left to right.
 
 import { createSVGElement } from "./dom.js";
-import { classifyHealth, formatBacklog, formatInputRate, formatLag, formatOutputRate, joinNotes } from "./format.js";
+import { classifyHealth, formatBacklog, formatInputRate, formatLag, formatOutputRate, formatQuantity, formatSpooled, joinNotes } from "./format.js";
 
 const BOX_WIDTH = 190;
-const BOX_HEIGHT = 88;
+const BOX_HEIGHT = 96;
 const COLUMN_GAP = 70;
 const ROW_GAP = 14;
 const PADDING = 14;
@@ -73,7 +73,7 @@ function renderEdge(source, target, columns, centers) {
     createSVGElement("path", { d: `M${getLeft(last)} ${y}l-9 -5v10z` }));
 }
 
-function renderStage({ name, parallelism, connector, activity, health, perNode }, left, top) {
+function renderStage({ name, parallelism, connector, activity, health, perNode, latency }, left, top) {
   const right = { x: BOX_WIDTH - PADDING, "text-anchor": "end" };
   const maxNameLength = perNode ? MAX_PER_NODE_NAME_LENGTH : MAX_NAME_LENGTH;
   const progress = health.state === "healthy"
@@ -85,6 +85,8 @@ function renderStage({ name, parallelism, connector, activity, health, perNode }
     createSVGElement("rect", { width: BOX_WIDTH, height: BOX_HEIGHT, rx: 9 }),
     createSVGElement("text", { class: "name", x: PADDING, y: 24 }, name.length > maxNameLength ? `${name.slice(0, maxNameLength - 1)}…` : name),
     createSVGElement("text", { class: "note", ...right, y: 24 }, perNode ? "per node" : parallelism > 1 && `×${parallelism}`),
-    createSVGElement("text", { class: "rate", x: PADDING, y: 51 }, progress, note && createSVGElement("tspan", { class: "note" }, note)),
-    createSVGElement("text", { class: "note", x: PADDING, y: 73 }, joinNotes(formatBacklog(activity), formatLag(health))));
+    createSVGElement("text", { class: "rate", x: PADDING, y: 49 }, progress, note && createSVGElement("tspan", { class: "note" }, note)),
+    createSVGElement("text", { class: "note", x: PADDING, y: 69 }, joinNotes(formatBacklog(activity), formatLag(health))),
+    createSVGElement("text", { class: "note", x: PADDING, y: 85 },
+      activity.spooledCount && `${formatSpooled(activity)} on ${formatQuantity(latency.spoolNodeCount, "node")}`));
 }

@@ -3,7 +3,7 @@
 import { createElement, updateContent } from "./dom.js";
 import { formatDuration, hasProblem } from "./format.js";
 import { renderNodes } from "./nodes.js";
-import { renderPipelineDetail, renderPipelineList } from "./pipelines.js";
+import { renderHealthOptions, renderPageButtons, renderPipelineDetail, renderPipelineList } from "./pipelines.js";
 import { renderSummary } from "./summary.js";
 import { renderTimeline } from "./timeline.js";
 
@@ -20,6 +20,8 @@ const getFragmentParameter = (name) => new URLSearchParams(location.hash.slice(1
 
 let selectedPipeline = "";
 let scrolledStage = "";
+let listOffset = 0;
+let expandedEvent = "0";
 let pollTimer;
 let pollController = new AbortController();
 
@@ -51,7 +53,9 @@ async function fetchOverview(signal) {
   const response = await fetch("/furrow.v1.FurrowService/GetOverview", {
     method: "POST",
     headers: { "Content-Type": "application/json", Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
-    body: JSON.stringify({ pipeline: selectedPipeline, filter: getElement("filter").value.trim() }),
+    body: JSON.stringify({
+      pipeline: selectedPipeline, filter: getElement("filter").value.trim(), health: getElement("health-filter").value, offset: listOffset, expandedEvent,
+    }),
     signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]),
   });
   const body = await response.json();
@@ -73,6 +77,8 @@ function showOverview(overview) {
   updateContent(getElement("source"), `as seen by ${overview.node}`, sampleAge);
   updateContent(getElement("summary"), renderSummary(overview));
   updateContent(getElement("pipeline-list"), renderPipelineList(overview));
+  updateContent(getElement("health-filter"), renderHealthOptions(overview));
+  updateContent(getElement("pages"), renderPageButtons(overview));
   updateContent(getElement("pipeline-detail"), renderPipelineDetail(overview.detail, selectedPipeline, overview.pipelineCount));
   updateContent(getElement("nodes"), renderNodes(overview));
   updateContent(getElement("timeline"), renderTimeline(overview));
@@ -115,6 +121,18 @@ function openOtherNode(event) {
   location.assign(`${event.target.href}#${new URLSearchParams({ token: sessionStorage.getItem(TOKEN_KEY) })}`);
 }
 
+function selectPage(offset, delayMs) {
+  listOffset = offset;
+  getElement("pipeline-list").scrollTo(0, 0);
+  schedulePoll(delayMs);
+}
+
+function toggleEvent({ target }) {
+  if (!target.dataset.event) return;
+  expandedEvent = target.ariaExpanded === "true" ? "0" : target.dataset.event;
+  schedulePoll(0);
+}
+
 function showProblem(text) {
   getElement("problem").textContent = text;
   getElement("problem").hidden = !text;
@@ -147,7 +165,10 @@ getElement("sign-in").addEventListener("submit", (event) => {
 });
 getElement("sign-out").addEventListener("click", () => signOut(""));
 getElement("other-nodes").addEventListener("click", openOtherNode);
-getElement("filter").addEventListener("input", () => schedulePoll(FILTER_DELAY_MS));
+getElement("filter").addEventListener("input", () => selectPage(0, FILTER_DELAY_MS));
+getElement("health-filter").addEventListener("change", () => selectPage(0, 0));
+getElement("pages").addEventListener("click", ({ target }) => target.dataset.offset && selectPage(Number(target.dataset.offset), 0));
+getElement("timeline").addEventListener("click", toggleEvent);
 document.addEventListener("visibilitychange", () => schedulePoll(0));
 window.addEventListener("hashchange", applyFragment);
 applyFragment();

@@ -2,20 +2,39 @@
 
 import { createElement } from "./dom.js";
 import {
-  classifyHealth, classifyState, formatBytes, formatCount, formatIfKnown, formatInputRate, formatLag, formatQuantity, formatTimeNotes, hasProblem, joinNotes,
+  HEALTH_CLASSES, classifyHealth, classifyState, formatBytes, formatCount, formatIfKnown, formatInputRate, formatLag, formatQuantity, formatTimeNotes,
+  hasProblem, joinNotes,
 } from "./format.js";
 import { renderGraph } from "./graph.js";
+import { renderLatencies, renderSpools } from "./latency.js";
 import { renderPerNodeStage } from "./per_node.js";
 
 const TASK_COLUMNS = ["State", "Owner", "Standby", "Replicas", "Epoch", "Inputs", "Backlog", "Retained"];
 // A command in backticks. Its quoted arguments may contain backticks too.
 const COMMAND_PATTERN = /`((?:'[^']*'|\\'|[^`'\\])*)`/;
 
-export function renderPipelineList({ pipelines = [], matchingPipelineCount = 0, detail }) {
-  const omittedCount = matchingPipelineCount - pipelines.length;
+// The number of pipelines in a response.
+const PAGE_SIZE = 50;
+
+export function renderPipelineList({ pipelines = [], detail }) {
+  return pipelines.map((pipeline) => renderPipelineLink(pipeline, pipeline.name === detail?.name));
+}
+
+/** It lists every state, so that a refresh changes no selection. */
+export function renderHealthOptions({ healthCounts = {} }) {
   return [
-    pipelines.map((pipeline) => renderPipelineLink(pipeline, pipeline.name === detail?.name)),
-    omittedCount > 0 && createElement("p", { class: "note" }, `${formatCount(omittedCount)} more; filter to find them`),
+    createElement("option", { value: "" }, "Any health"),
+    Object.keys(HEALTH_CLASSES).map((state) => createElement("option", { value: state }, `${state} (${formatCount(healthCounts[state])})`)),
+  ];
+}
+
+export function renderPageButtons({ matchingPipelineCount = 0, offset = 0 }) {
+  const endOffset = Math.min(offset + PAGE_SIZE, matchingPipelineCount);
+  const renderButton = (label, target, isEnabled) => createElement("button", { type: "button", "data-offset": target, disabled: !isEnabled && "" }, label);
+  return matchingPipelineCount > PAGE_SIZE && [
+    renderButton("Previous", Math.max(0, offset - PAGE_SIZE), offset > 0),
+    createElement("span", { class: "note" }, `${formatCount(offset + 1)}–${formatCount(endOffset)} of ${formatCount(matchingPipelineCount)}`),
+    renderButton("Next", endOffset, endOffset < matchingPipelineCount),
   ];
 }
 
@@ -50,6 +69,8 @@ export function renderPipelineDetail(detail, requestedName, pipelineCount) {
     createElement("div", { class: "tasks" }, createElement("table", {},
       createElement("thead", {}, createElement("tr", {}, ["Task", ...TASK_COLUMNS].map((name) => createElement("th", {}, name)))),
       detail.tasks.map(renderTask))),
+    renderLatencies(detail.stages),
+    renderSpools(detail.spools),
     detail.stages.filter((stage) => stage.perNode).map(({ perNode }) => renderPerNodeStage(perNode)),
   ];
 }

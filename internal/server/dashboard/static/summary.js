@@ -2,7 +2,8 @@
 
 import { createElement } from "./dom.js";
 import {
-  HEALTH_CLASSES, formatBacklog, formatCount, formatCounts, formatInputRate, formatOutputRate, formatQuantity, hasProblem, isLive, joinNotes,
+  HEALTH_CLASSES, formatBacklog, formatCount, formatCounts, formatInputRate, formatOutputRate, formatQuantity, formatSpooled, hasProblem,
+  isLive, joinNotes,
 } from "./format.js";
 
 export function renderSummary({ nodes = [], voterCount = 0, isDetached, pipelineCount, healthCounts = {}, activity }) {
@@ -22,7 +23,7 @@ export function renderSummary({ nodes = [], voterCount = 0, isDetached, pipeline
       waitingCount && `${formatCount(waitingCount)} waiting`,
       underReplicatedCount && `${formatCount(underReplicatedCount)} under-replicated`,
       taskCounts.unknown && `${formatCount(taskCounts.unknown)} unknown`), waitingCount && "warning"),
-    renderFigure("Messages in", formatInputRate(activity), formatBacklog(activity)),
+    renderFigure("Messages in", formatInputRate(activity), joinNotes(formatBacklog(activity), formatSpooled(activity))),
     renderFigure("Results out", formatOutputRate(activity), "from final stages"),
   ];
 }

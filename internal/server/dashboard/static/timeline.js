@@ -1,7 +1,7 @@
-// Membership changes and failovers: a chart of the tasks that each event moved, and a list.
+// Membership changes and failovers: a chart of the tasks that each event moved and of the times without a quorum, and a list.
 
-import { createElement, createSVGElement } from "./dom.js";
-import { formatDuration, formatQuantity } from "./format.js";
+import { createElement, createSVGElement, createTable } from "./dom.js";
+import { formatDuration, formatIfKnown, formatQuantity } from "./format.js";
 
 const MINUTE_MS = 60_000;
 const AXIS_Y = 44;
@@ -23,13 +23,18 @@ export function renderTimeline({ events = [], node }) {
 function renderChart(events) {
   const spanMs = (Math.floor((events.at(-1).ageMs ?? 0) / MINUTE_MS) + 1) * MINUTE_MS;
   const maxTaskCount = Math.max(1, ...events.map((event) => event.movedTaskCount ?? 0));
+  const computeX = ({ ageMs = 0 }) => `${99 - (98 * ageMs) / spanMs}%`;
+  const renderLoss = (event) => createSVGElement("rect", {
+    class: "quorum-loss", x: computeX(event), width: `${(98 * (event.quorumLoss.durationMs ?? 0)) / spanMs}%`, height: AXIS_Y,
+  }, createSVGElement("title", {}, describeCause(event)));
   const renderBar = (event) => {
-    const x = `${99 - (98 * (event.ageMs ?? 0)) / spanMs}%`;
+    const x = computeX(event);
     const height = MIN_BAR_HEIGHT + ((MAX_BAR_HEIGHT - MIN_BAR_HEIGHT) * (event.movedTaskCount ?? 0)) / maxTaskCount;
     return createSVGElement("line", { class: `bar ${classifyEvent(event)}`, x1: x, x2: x, y1: AXIS_Y, y2: AXIS_Y - height },
       createSVGElement("title", {}, describeCause(event)));
   };
   return createSVGElement("svg", { width: "100%", height: AXIS_Y + 22, role: "img", "aria-label": "Moved tasks over time" },
+    events.filter((event) => event.kind === "detached").map(renderLoss),
     events.map(renderBar),
     createSVGElement("line", { class: "axis", x1: 0, x2: "100%", y1: AXIS_Y, y2: AXIS_Y }),
     createSVGElement("text", { class: "note", y: AXIS_Y + 16 }, `${formatDuration(spanMs)} ago`),
@@ -44,6 +49,7 @@ function describeCause({ kind, node, quorumLoss }) {
 }
 
 function renderNames(names = [], count) {
+  if (names.length === 0) return " since deleted";
   const renderName = (name, index) => [" ", createElement("span", { class: "task-name" }, name, index + 1 < names.length && ",")];
   return [names.map(renderName), count > names.length && ` and ${count - names.length} more`];
 }
@@ -62,6 +68,15 @@ function describeOutage({ outageMs, isOutagePartial, quorumLoss }) {
   return outageMs ? `outage ${isOutagePartial ? "at least " : ""}${formatDuration(outageMs)}` : "outage unknown";
 }
 
+function renderTasks({ id, tasks = [] }) {
+  const isExpanded = tasks.length > 0;
+  const rows = tasks.map(({ name, newOwner = "none yet", outageMs }) => [name, newOwner, formatIfKnown(outageMs, formatDuration)]);
+  return [
+    createElement("button", { type: "button", "data-event": id, "aria-expanded": `${isExpanded}` }, isExpanded ? "Hide tasks" : "Show each task"),
+    createTable("moves", ["Task", "New owner", "Outage"], rows),
+  ];
+}
+
 function renderEvent(event) {
   return createElement("li", {},
     createElement("i", { class: `dot ${classifyEvent(event)}` }),
@@ -69,6 +84,7 @@ function renderEvent(event) {
       createElement("span", { class: "name" }, describeCause(event)),
       (event.movedTaskCount || event.strandedTaskCount) && `, ${describeOutage(event)}`,
       event.strandedTaskCount && createElement("p", { class: "note stranded" }, describeStranded(event)),
-      event.movedTaskCount && createElement("p", { class: "note" }, describeMoves(event))),
+      event.movedTaskCount && createElement("p", { class: "note" }, describeMoves(event)),
+      (event.movedTasks || event.strandedTasks) && renderTasks(event)),
     createElement("span", { class: "note" }, event.ageMs >= 2000 ? `${formatDuration(event.ageMs)} ago` : "now"));
 }

@@ -145,7 +145,9 @@ type Request struct {
 	// Identifies that suspension. Without suspended_pipeline, the request ends it.
 	SuspensionId uint64 `protobuf:"fixed64,92,opt,name=suspension_id,json=suspensionId,proto3" json:"suspension_id,omitempty"`
 	// Asks for the node's calendar time.
-	WithTime      bool `protobuf:"varint,250,opt,name=with_time,json=withTime,proto3" json:"with_time,omitempty"`
+	WithTime bool `protobuf:"varint,250,opt,name=with_time,json=withTime,proto3" json:"with_time,omitempty"`
+	// With pipeline or all_tasks: asks for timings and spool_nodes.
+	WithLatency   bool `protobuf:"varint,8,opt,name=with_latency,json=withLatency,proto3" json:"with_latency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -281,6 +283,13 @@ func (x *Request) GetSuspensionId() uint64 {
 func (x *Request) GetWithTime() bool {
 	if x != nil {
 		return x.WithTime
+	}
+	return false
+}
+
+func (x *Request) GetWithLatency() bool {
+	if x != nil {
+		return x.WithLatency
 	}
 	return false
 }
@@ -483,8 +492,13 @@ type Report struct {
 	NodeTasks       []*v1.NodeTaskStatus `protobuf:"bytes,220,rep,name=node_tasks,json=nodeTasks,proto3" json:"node_tasks,omitempty"`
 	ReplicaSets     []*ReplicaSet        `protobuf:"bytes,90,rep,name=replica_sets,json=replicaSets,proto3" json:"replica_sets,omitempty"`
 	UnixNanoseconds int64                `protobuf:"fixed64,250,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The spools with messages, if the request selects tasks.
+	SpoolBacklogs []*v1.SpoolBacklog `protobuf:"bytes,8,rep,name=spool_backlogs,json=spoolBacklogs,proto3" json:"spool_backlogs,omitempty"`
+	// The nodes whose spools have uploaded to this node's tasks of Request.pipeline.
+	SpoolNodes    []string   `protobuf:"bytes,9,rep,name=spool_nodes,json=spoolNodes,proto3" json:"spool_nodes,omitempty"`
+	Timings       []*Timings `protobuf:"bytes,10,rep,name=timings,proto3" json:"timings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -643,6 +657,181 @@ func (x *Report) GetUnixNanoseconds() int64 {
 	return 0
 }
 
+func (x *Report) GetSpoolBacklogs() []*v1.SpoolBacklog {
+	if x != nil {
+		return x.SpoolBacklogs
+	}
+	return nil
+}
+
+func (x *Report) GetSpoolNodes() []string {
+	if x != nil {
+		return x.SpoolNodes
+	}
+	return nil
+}
+
+func (x *Report) GetTimings() []*Timings {
+	if x != nil {
+		return x.Timings
+	}
+	return nil
+}
+
+// Timings is the encoding of the recent steptiming.Timings of a task.
+type Timings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Task          uint64                 `protobuf:"fixed64,1,opt,name=task,proto3" json:"task,omitempty"`
+	IsPerNode     bool                   `protobuf:"varint,2,opt,name=is_per_node,json=isPerNode,proto3" json:"is_per_node,omitempty"`
+	DurationMs    uint32                 `protobuf:"varint,3,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	BusyMs        uint32                 `protobuf:"varint,4,opt,name=busy_ms,json=busyMs,proto3" json:"busy_ms,omitempty"`
+	InputBytes    uint64                 `protobuf:"varint,5,opt,name=input_bytes,json=inputBytes,proto3" json:"input_bytes,omitempty"`
+	Queue         *Histogram             `protobuf:"bytes,6,opt,name=queue,proto3" json:"queue,omitempty"`
+	Handler       *Histogram             `protobuf:"bytes,7,opt,name=handler,proto3" json:"handler,omitempty"`
+	Commit        *Histogram             `protobuf:"bytes,8,opt,name=commit,proto3" json:"commit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Timings) Reset() {
+	*x = Timings{}
+	mi := &file_furrow_query_v1_query_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Timings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Timings) ProtoMessage() {}
+
+func (x *Timings) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_query_v1_query_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Timings.ProtoReflect.Descriptor instead.
+func (*Timings) Descriptor() ([]byte, []int) {
+	return file_furrow_query_v1_query_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Timings) GetTask() uint64 {
+	if x != nil {
+		return x.Task
+	}
+	return 0
+}
+
+func (x *Timings) GetIsPerNode() bool {
+	if x != nil {
+		return x.IsPerNode
+	}
+	return false
+}
+
+func (x *Timings) GetDurationMs() uint32 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
+func (x *Timings) GetBusyMs() uint32 {
+	if x != nil {
+		return x.BusyMs
+	}
+	return 0
+}
+
+func (x *Timings) GetInputBytes() uint64 {
+	if x != nil {
+		return x.InputBytes
+	}
+	return 0
+}
+
+func (x *Timings) GetQueue() *Histogram {
+	if x != nil {
+		return x.Queue
+	}
+	return nil
+}
+
+func (x *Timings) GetHandler() *Histogram {
+	if x != nil {
+		return x.Handler
+	}
+	return nil
+}
+
+func (x *Timings) GetCommit() *Histogram {
+	if x != nil {
+		return x.Commit
+	}
+	return nil
+}
+
+// Histogram is a steptiming.Histogram without its empty buckets at both ends.
+type Histogram struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstBucket   uint32                 `protobuf:"varint,1,opt,name=first_bucket,json=firstBucket,proto3" json:"first_bucket,omitempty"`
+	Counts        []uint64               `protobuf:"varint,2,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Histogram) Reset() {
+	*x = Histogram{}
+	mi := &file_furrow_query_v1_query_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Histogram) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Histogram) ProtoMessage() {}
+
+func (x *Histogram) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_query_v1_query_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
+func (*Histogram) Descriptor() ([]byte, []int) {
+	return file_furrow_query_v1_query_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Histogram) GetFirstBucket() uint32 {
+	if x != nil {
+		return x.FirstBucket
+	}
+	return 0
+}
+
+func (x *Histogram) GetCounts() []uint64 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
 // ReplicaSet names the last replicas in the manifest with the version (ballot, counter).
 type ReplicaSet struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -656,7 +845,7 @@ type ReplicaSet struct {
 
 func (x *ReplicaSet) Reset() {
 	*x = ReplicaSet{}
-	mi := &file_furrow_query_v1_query_proto_msgTypes[6]
+	mi := &file_furrow_query_v1_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +857,7 @@ func (x *ReplicaSet) String() string {
 func (*ReplicaSet) ProtoMessage() {}
 
 func (x *ReplicaSet) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_query_v1_query_proto_msgTypes[6]
+	mi := &file_furrow_query_v1_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +870,7 @@ func (x *ReplicaSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSet.ProtoReflect.Descriptor instead.
 func (*ReplicaSet) Descriptor() ([]byte, []int) {
-	return file_furrow_query_v1_query_proto_rawDescGZIP(), []int{6}
+	return file_furrow_query_v1_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplicaSet) GetTask() uint64 {
@@ -745,7 +934,7 @@ type TaskStatus struct {
 
 func (x *TaskStatus) Reset() {
 	*x = TaskStatus{}
-	mi := &file_furrow_query_v1_query_proto_msgTypes[7]
+	mi := &file_furrow_query_v1_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +946,7 @@ func (x *TaskStatus) String() string {
 func (*TaskStatus) ProtoMessage() {}
 
 func (x *TaskStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_query_v1_query_proto_msgTypes[7]
+	mi := &file_furrow_query_v1_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +959,7 @@ func (x *TaskStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskStatus.ProtoReflect.Descriptor instead.
 func (*TaskStatus) Descriptor() ([]byte, []int) {
-	return file_furrow_query_v1_query_proto_rawDescGZIP(), []int{7}
+	return file_furrow_query_v1_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TaskStatus) GetTask() uint64 {
@@ -931,13 +1120,13 @@ var File_furrow_query_v1_query_proto protoreflect.FileDescriptor
 
 const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfurrow/query/v1/query.proto\x12\x0ffurrow.query.v1\x1a%furrow/taskstatus/v1/taskstatus.proto\x1a\x1afurrow/v1/event_time.proto\x1a\x1afurrow/v1/health_api.proto\x1a\x1cfurrow/v1/per_node_api.proto\x1a\x19furrow/v1/spool_api.proto\x1a\x18furrow/v1/pipeline.proto\x1a\x1cfurrow/v1/task_log_api.proto\"\x9a\x01\n" +
+	"\x1bfurrow/query/v1/query.proto\x12\x0ffurrow.query.v1\x1a%furrow/taskstatus/v1/taskstatus.proto\x1a\x1afurrow/v1/event_time.proto\x1a\x1afurrow/v1/health_api.proto\x1a\x1bfurrow/v1/latency_api.proto\x1a\x1cfurrow/v1/per_node_api.proto\x1a\x19furrow/v1/spool_api.proto\x1a\x18furrow/v1/pipeline.proto\x1a\x1cfurrow/v1/task_log_api.proto\"\x9a\x01\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x124\n" +
 	"\arequest\x18\x02 \x01(\v2\x18.furrow.query.v1.RequestH\x00R\arequest\x121\n" +
 	"\x06report\x18\x03 \x01(\v2\x17.furrow.query.v1.ReportH\x00R\x06reportB\x06\n" +
-	"\x04body\"\xf7\x04\n" +
+	"\x04body\"\x9a\x05\n" +
 	"\aRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\x04R\bpipeline\x12'\n" +
 	"\x0funhealthy_tasks\x18\x02 \x01(\bR\x0eunhealthyTasks\x12#\n" +
@@ -956,7 +1145,8 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\x0emanifest_tasks\x18Z \x03(\x06R\rmanifestTasks\x12-\n" +
 	"\x12suspended_pipeline\x18[ \x01(\x04R\x11suspendedPipeline\x12#\n" +
 	"\rsuspension_id\x18\\ \x01(\x06R\fsuspensionId\x12\x1c\n" +
-	"\twith_time\x18\xfa\x01 \x01(\bR\bwithTimeB\v\n" +
+	"\twith_time\x18\xfa\x01 \x01(\bR\bwithTime\x12!\n" +
+	"\fwith_latency\x18\b \x01(\bR\vwithLatencyB\v\n" +
 	"\t_log_taskB\x0f\n" +
 	"\r_standby_task\"Q\n" +
 	"\n" +
@@ -970,7 +1160,7 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"isStateful\"V\n" +
 	"\x0fDelegatedReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12/\n" +
-	"\x06report\x18\x02 \x01(\v2\x17.furrow.query.v1.ReportR\x06report\"\x9a\a\n" +
+	"\x06report\x18\x02 \x01(\v2\x17.furrow.query.v1.ReportR\x06report\"\xaf\b\n" +
 	"\x06Report\x12&\n" +
 	"\x0fdisk_used_bytes\x18\x01 \x01(\x03R\rdiskUsedBytes\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x02 \x01(\x03R\x11diskCapacityBytes\x121\n" +
@@ -990,7 +1180,26 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"node_tasks\x18\xdc\x01 \x03(\v2\x19.furrow.v1.NodeTaskStatusR\tnodeTasks\x12>\n" +
 	"\freplica_sets\x18Z \x03(\v2\x1b.furrow.query.v1.ReplicaSetR\vreplicaSets\x12*\n" +
-	"\x10unix_nanoseconds\x18\xfa\x01 \x01(\x10R\x0funixNanoseconds\"n\n" +
+	"\x10unix_nanoseconds\x18\xfa\x01 \x01(\x10R\x0funixNanoseconds\x12>\n" +
+	"\x0espool_backlogs\x18\b \x03(\v2\x17.furrow.v1.SpoolBacklogR\rspoolBacklogs\x12\x1f\n" +
+	"\vspool_nodes\x18\t \x03(\tR\n" +
+	"spoolNodes\x122\n" +
+	"\atimings\x18\n" +
+	" \x03(\v2\x18.furrow.query.v1.TimingsR\atimings\"\xb4\x02\n" +
+	"\aTimings\x12\x12\n" +
+	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x1e\n" +
+	"\vis_per_node\x18\x02 \x01(\bR\tisPerNode\x12\x1f\n" +
+	"\vduration_ms\x18\x03 \x01(\rR\n" +
+	"durationMs\x12\x17\n" +
+	"\abusy_ms\x18\x04 \x01(\rR\x06busyMs\x12\x1f\n" +
+	"\vinput_bytes\x18\x05 \x01(\x04R\n" +
+	"inputBytes\x120\n" +
+	"\x05queue\x18\x06 \x01(\v2\x1a.furrow.query.v1.HistogramR\x05queue\x124\n" +
+	"\ahandler\x18\a \x01(\v2\x1a.furrow.query.v1.HistogramR\ahandler\x122\n" +
+	"\x06commit\x18\b \x01(\v2\x1a.furrow.query.v1.HistogramR\x06commit\"F\n" +
+	"\tHistogram\x12!\n" +
+	"\ffirst_bucket\x18\x01 \x01(\rR\vfirstBucket\x12\x16\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"n\n" +
 	"\n" +
 	"ReplicaSet\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x16\n" +
@@ -1040,7 +1249,7 @@ func file_furrow_query_v1_query_proto_rawDescGZIP() []byte {
 	return file_furrow_query_v1_query_proto_rawDescData
 }
 
-var file_furrow_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_furrow_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_furrow_query_v1_query_proto_goTypes = []any{
 	(*Envelope)(nil),           // 0: furrow.query.v1.Envelope
 	(*Request)(nil),            // 1: furrow.query.v1.Request
@@ -1048,41 +1257,49 @@ var file_furrow_query_v1_query_proto_goTypes = []any{
 	(*StartOutcome)(nil),       // 3: furrow.query.v1.StartOutcome
 	(*DelegatedReport)(nil),    // 4: furrow.query.v1.DelegatedReport
 	(*Report)(nil),             // 5: furrow.query.v1.Report
-	(*ReplicaSet)(nil),         // 6: furrow.query.v1.ReplicaSet
-	(*TaskStatus)(nil),         // 7: furrow.query.v1.TaskStatus
-	(*v1.TaskLogCursor)(nil),   // 8: furrow.v1.TaskLogCursor
-	(*v1.PipelineSpec)(nil),    // 9: furrow.v1.PipelineSpec
-	(*v1.TaskLogs)(nil),        // 10: furrow.v1.TaskLogs
-	(*v1.Spool)(nil),           // 11: furrow.v1.Spool
-	(*v1.NodeTaskStatus)(nil),  // 12: furrow.v1.NodeTaskStatus
-	(taskstatuspb.Cause)(0),    // 13: furrow.taskstatus.v1.Cause
-	(*v1.WatermarkStatus)(nil), // 14: furrow.v1.WatermarkStatus
-	(*v1.Health)(nil),          // 15: furrow.v1.Health
-	(*v1.Consumer)(nil),        // 16: furrow.v1.Consumer
+	(*Timings)(nil),            // 6: furrow.query.v1.Timings
+	(*Histogram)(nil),          // 7: furrow.query.v1.Histogram
+	(*ReplicaSet)(nil),         // 8: furrow.query.v1.ReplicaSet
+	(*TaskStatus)(nil),         // 9: furrow.query.v1.TaskStatus
+	(*v1.TaskLogCursor)(nil),   // 10: furrow.v1.TaskLogCursor
+	(*v1.PipelineSpec)(nil),    // 11: furrow.v1.PipelineSpec
+	(*v1.TaskLogs)(nil),        // 12: furrow.v1.TaskLogs
+	(*v1.Spool)(nil),           // 13: furrow.v1.Spool
+	(*v1.NodeTaskStatus)(nil),  // 14: furrow.v1.NodeTaskStatus
+	(*v1.SpoolBacklog)(nil),    // 15: furrow.v1.SpoolBacklog
+	(taskstatuspb.Cause)(0),    // 16: furrow.taskstatus.v1.Cause
+	(*v1.WatermarkStatus)(nil), // 17: furrow.v1.WatermarkStatus
+	(*v1.Health)(nil),          // 18: furrow.v1.Health
+	(*v1.Consumer)(nil),        // 19: furrow.v1.Consumer
 }
 var file_furrow_query_v1_query_proto_depIdxs = []int32{
 	1,  // 0: furrow.query.v1.Envelope.request:type_name -> furrow.query.v1.Request
 	5,  // 1: furrow.query.v1.Envelope.report:type_name -> furrow.query.v1.Report
-	8,  // 2: furrow.query.v1.Request.log_cursor:type_name -> furrow.v1.TaskLogCursor
+	10, // 2: furrow.query.v1.Request.log_cursor:type_name -> furrow.v1.TaskLogCursor
 	2,  // 3: furrow.query.v1.Request.start_check:type_name -> furrow.query.v1.StartCheck
-	9,  // 4: furrow.query.v1.StartCheck.pipeline:type_name -> furrow.v1.PipelineSpec
+	11, // 4: furrow.query.v1.StartCheck.pipeline:type_name -> furrow.v1.PipelineSpec
 	5,  // 5: furrow.query.v1.DelegatedReport.report:type_name -> furrow.query.v1.Report
-	7,  // 6: furrow.query.v1.Report.tasks:type_name -> furrow.query.v1.TaskStatus
+	9,  // 6: furrow.query.v1.Report.tasks:type_name -> furrow.query.v1.TaskStatus
 	4,  // 7: furrow.query.v1.Report.delegated_reports:type_name -> furrow.query.v1.DelegatedReport
-	10, // 8: furrow.query.v1.Report.logs:type_name -> furrow.v1.TaskLogs
+	12, // 8: furrow.query.v1.Report.logs:type_name -> furrow.v1.TaskLogs
 	3,  // 9: furrow.query.v1.Report.start_outcome:type_name -> furrow.query.v1.StartOutcome
-	11, // 10: furrow.query.v1.Report.spools:type_name -> furrow.v1.Spool
-	12, // 11: furrow.query.v1.Report.node_tasks:type_name -> furrow.v1.NodeTaskStatus
-	6,  // 12: furrow.query.v1.Report.replica_sets:type_name -> furrow.query.v1.ReplicaSet
-	13, // 13: furrow.query.v1.TaskStatus.cause:type_name -> furrow.taskstatus.v1.Cause
-	14, // 14: furrow.query.v1.TaskStatus.watermark:type_name -> furrow.v1.WatermarkStatus
-	15, // 15: furrow.query.v1.TaskStatus.health:type_name -> furrow.v1.Health
-	16, // 16: furrow.query.v1.TaskStatus.consumers:type_name -> furrow.v1.Consumer
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	13, // 10: furrow.query.v1.Report.spools:type_name -> furrow.v1.Spool
+	14, // 11: furrow.query.v1.Report.node_tasks:type_name -> furrow.v1.NodeTaskStatus
+	8,  // 12: furrow.query.v1.Report.replica_sets:type_name -> furrow.query.v1.ReplicaSet
+	15, // 13: furrow.query.v1.Report.spool_backlogs:type_name -> furrow.v1.SpoolBacklog
+	6,  // 14: furrow.query.v1.Report.timings:type_name -> furrow.query.v1.Timings
+	7,  // 15: furrow.query.v1.Timings.queue:type_name -> furrow.query.v1.Histogram
+	7,  // 16: furrow.query.v1.Timings.handler:type_name -> furrow.query.v1.Histogram
+	7,  // 17: furrow.query.v1.Timings.commit:type_name -> furrow.query.v1.Histogram
+	16, // 18: furrow.query.v1.TaskStatus.cause:type_name -> furrow.taskstatus.v1.Cause
+	17, // 19: furrow.query.v1.TaskStatus.watermark:type_name -> furrow.v1.WatermarkStatus
+	18, // 20: furrow.query.v1.TaskStatus.health:type_name -> furrow.v1.Health
+	19, // 21: furrow.query.v1.TaskStatus.consumers:type_name -> furrow.v1.Consumer
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_furrow_query_v1_query_proto_init() }
@@ -1095,14 +1312,14 @@ func file_furrow_query_v1_query_proto_init() {
 		(*Envelope_Report)(nil),
 	}
 	file_furrow_query_v1_query_proto_msgTypes[1].OneofWrappers = []any{}
-	file_furrow_query_v1_query_proto_msgTypes[7].OneofWrappers = []any{}
+	file_furrow_query_v1_query_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_query_v1_query_proto_rawDesc), len(file_furrow_query_v1_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
