@@ -29,7 +29,8 @@ func newStateCommand(connector *connector) *cobra.Command {
 		},
 	})
 	inspectCommand.Flags().StringVar(&key, "key", "", "print only the entries and timers of this `KEY`")
-	return newGroupCommand("state", "Copy the state of a stage to a file, and into a new pipeline",
+	return newGroupCommand("state", "Read the state of a key, or copy that of a stage to a file and into a new pipeline",
+		newStateGetCommand(connector),
 		&cobra.Command{
 			Use: "export PIPELINE STAGE FILE", Short: "Write a stage's state to a file, while the pipeline continues", Args: requireArguments(3),
 			RunE: connector.withStateTransfer("Exported", exportState),

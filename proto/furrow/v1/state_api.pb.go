@@ -21,6 +21,206 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type GetStateRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Pipeline string                 `protobuf:"bytes,1,opt,name=pipeline,proto3" json:"pipeline,omitempty"`
+	Stage    string                 `protobuf:"bytes,2,opt,name=stage,proto3" json:"stage,omitempty"`
+	Key      []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	// As in KeyRange.
+	StartName     []byte `protobuf:"bytes,4,opt,name=start_name,json=startName,proto3" json:"start_name,omitempty"`
+	EndName       []byte `protobuf:"bytes,5,opt,name=end_name,json=endName,proto3" json:"end_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetStateRequest) Reset() {
+	*x = GetStateRequest{}
+	mi := &file_furrow_v1_state_api_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetStateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetStateRequest) ProtoMessage() {}
+
+func (x *GetStateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_v1_state_api_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetStateRequest.ProtoReflect.Descriptor instead.
+func (*GetStateRequest) Descriptor() ([]byte, []int) {
+	return file_furrow_v1_state_api_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *GetStateRequest) GetPipeline() string {
+	if x != nil {
+		return x.Pipeline
+	}
+	return ""
+}
+
+func (x *GetStateRequest) GetStage() string {
+	if x != nil {
+		return x.Stage
+	}
+	return ""
+}
+
+func (x *GetStateRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *GetStateRequest) GetStartName() []byte {
+	if x != nil {
+		return x.StartName
+	}
+	return nil
+}
+
+func (x *GetStateRequest) GetEndName() []byte {
+	if x != nil {
+		return x.EndName
+	}
+	return nil
+}
+
+type GetStateResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ordered by name, and without their key. At most 1,000, or about 4 MiB. A key without state has none.
+	Entries []*StateEntry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// If not empty, more entries follow. Repeat the request with this start_name.
+	NextStartName []byte `protobuf:"bytes,2,opt,name=next_start_name,json=nextStartName,proto3" json:"next_start_name,omitempty"`
+	Partition     uint32 `protobuf:"varint,3,opt,name=partition,proto3" json:"partition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetStateResponse) Reset() {
+	*x = GetStateResponse{}
+	mi := &file_furrow_v1_state_api_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetStateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetStateResponse) ProtoMessage() {}
+
+func (x *GetStateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_v1_state_api_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetStateResponse.ProtoReflect.Descriptor instead.
+func (*GetStateResponse) Descriptor() ([]byte, []int) {
+	return file_furrow_v1_state_api_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GetStateResponse) GetEntries() []*StateEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *GetStateResponse) GetNextStartName() []byte {
+	if x != nil {
+		return x.NextStartName
+	}
+	return nil
+}
+
+func (x *GetStateResponse) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+// KeyRange selects the entries of a key whose names are at least start_name, and below end_name unless that is empty.
+type KeyRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	StartName     []byte                 `protobuf:"bytes,2,opt,name=start_name,json=startName,proto3" json:"start_name,omitempty"`
+	EndName       []byte                 `protobuf:"bytes,3,opt,name=end_name,json=endName,proto3" json:"end_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyRange) Reset() {
+	*x = KeyRange{}
+	mi := &file_furrow_v1_state_api_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyRange) ProtoMessage() {}
+
+func (x *KeyRange) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_v1_state_api_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
+func (*KeyRange) Descriptor() ([]byte, []int) {
+	return file_furrow_v1_state_api_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *KeyRange) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *KeyRange) GetStartName() []byte {
+	if x != nil {
+		return x.StartName
+	}
+	return nil
+}
+
+func (x *KeyRange) GetEndName() []byte {
+	if x != nil {
+		return x.EndName
+	}
+	return nil
+}
+
 // StateTransfer names one page of a transfer.
 type StateTransfer struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -39,7 +239,7 @@ type StateTransfer struct {
 
 func (x *StateTransfer) Reset() {
 	*x = StateTransfer{}
-	mi := &file_furrow_v1_state_api_proto_msgTypes[0]
+	mi := &file_furrow_v1_state_api_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -51,7 +251,7 @@ func (x *StateTransfer) String() string {
 func (*StateTransfer) ProtoMessage() {}
 
 func (x *StateTransfer) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_state_api_proto_msgTypes[0]
+	mi := &file_furrow_v1_state_api_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -64,7 +264,7 @@ func (x *StateTransfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateTransfer.ProtoReflect.Descriptor instead.
 func (*StateTransfer) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_state_api_proto_rawDescGZIP(), []int{0}
+	return file_furrow_v1_state_api_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StateTransfer) GetPipelineId() uint64 {
@@ -118,7 +318,7 @@ type ReadStateRequest struct {
 
 func (x *ReadStateRequest) Reset() {
 	*x = ReadStateRequest{}
-	mi := &file_furrow_v1_state_api_proto_msgTypes[1]
+	mi := &file_furrow_v1_state_api_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -130,7 +330,7 @@ func (x *ReadStateRequest) String() string {
 func (*ReadStateRequest) ProtoMessage() {}
 
 func (x *ReadStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_state_api_proto_msgTypes[1]
+	mi := &file_furrow_v1_state_api_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -143,7 +343,7 @@ func (x *ReadStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStateRequest.ProtoReflect.Descriptor instead.
 func (*ReadStateRequest) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_state_api_proto_rawDescGZIP(), []int{1}
+	return file_furrow_v1_state_api_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReadStateRequest) GetTransfer() *StateTransfer {
@@ -164,7 +364,7 @@ type WriteStateRequest struct {
 
 func (x *WriteStateRequest) Reset() {
 	*x = WriteStateRequest{}
-	mi := &file_furrow_v1_state_api_proto_msgTypes[2]
+	mi := &file_furrow_v1_state_api_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -176,7 +376,7 @@ func (x *WriteStateRequest) String() string {
 func (*WriteStateRequest) ProtoMessage() {}
 
 func (x *WriteStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_state_api_proto_msgTypes[2]
+	mi := &file_furrow_v1_state_api_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -189,7 +389,7 @@ func (x *WriteStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStateRequest.ProtoReflect.Descriptor instead.
 func (*WriteStateRequest) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_state_api_proto_rawDescGZIP(), []int{2}
+	return file_furrow_v1_state_api_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WriteStateRequest) GetTransfer() *StateTransfer {
@@ -214,7 +414,7 @@ type WriteStateResponse struct {
 
 func (x *WriteStateResponse) Reset() {
 	*x = WriteStateResponse{}
-	mi := &file_furrow_v1_state_api_proto_msgTypes[3]
+	mi := &file_furrow_v1_state_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -226,7 +426,7 @@ func (x *WriteStateResponse) String() string {
 func (*WriteStateResponse) ProtoMessage() {}
 
 func (x *WriteStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_state_api_proto_msgTypes[3]
+	mi := &file_furrow_v1_state_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -239,7 +439,7 @@ func (x *WriteStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStateResponse.ProtoReflect.Descriptor instead.
 func (*WriteStateResponse) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_state_api_proto_rawDescGZIP(), []int{3}
+	return file_furrow_v1_state_api_proto_rawDescGZIP(), []int{6}
 }
 
 // StatePage is a part of the state of one task. In a state file, its pages are consecutive.
@@ -257,7 +457,7 @@ type StatePage struct {
 
 func (x *StatePage) Reset() {
 	*x = StatePage{}
-	mi := &file_furrow_v1_state_api_proto_msgTypes[4]
+	mi := &file_furrow_v1_state_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -269,7 +469,7 @@ func (x *StatePage) String() string {
 func (*StatePage) ProtoMessage() {}
 
 func (x *StatePage) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_state_api_proto_msgTypes[4]
+	mi := &file_furrow_v1_state_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -282,7 +482,7 @@ func (x *StatePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatePage.ProtoReflect.Descriptor instead.
 func (*StatePage) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_state_api_proto_rawDescGZIP(), []int{4}
+	return file_furrow_v1_state_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StatePage) GetEntries() []*StateEntry {
@@ -332,7 +532,7 @@ type StateEntry struct {
 
 func (x *StateEntry) Reset() {
 	*x = StateEntry{}
-	mi := &file_furrow_v1_state_api_proto_msgTypes[5]
+	mi := &file_furrow_v1_state_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +544,7 @@ func (x *StateEntry) String() string {
 func (*StateEntry) ProtoMessage() {}
 
 func (x *StateEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_state_api_proto_msgTypes[5]
+	mi := &file_furrow_v1_state_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +557,7 @@ func (x *StateEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateEntry.ProtoReflect.Descriptor instead.
 func (*StateEntry) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_state_api_proto_rawDescGZIP(), []int{5}
+	return file_furrow_v1_state_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StateEntry) GetKey() []byte {
@@ -394,7 +594,7 @@ type StateTimer struct {
 
 func (x *StateTimer) Reset() {
 	*x = StateTimer{}
-	mi := &file_furrow_v1_state_api_proto_msgTypes[6]
+	mi := &file_furrow_v1_state_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +606,7 @@ func (x *StateTimer) String() string {
 func (*StateTimer) ProtoMessage() {}
 
 func (x *StateTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_state_api_proto_msgTypes[6]
+	mi := &file_furrow_v1_state_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +619,7 @@ func (x *StateTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateTimer.ProtoReflect.Descriptor instead.
 func (*StateTimer) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_state_api_proto_rawDescGZIP(), []int{6}
+	return file_furrow_v1_state_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StateTimer) GetKey() []byte {
@@ -456,7 +656,7 @@ type StateFileHeader struct {
 
 func (x *StateFileHeader) Reset() {
 	*x = StateFileHeader{}
-	mi := &file_furrow_v1_state_api_proto_msgTypes[7]
+	mi := &file_furrow_v1_state_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +668,7 @@ func (x *StateFileHeader) String() string {
 func (*StateFileHeader) ProtoMessage() {}
 
 func (x *StateFileHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_state_api_proto_msgTypes[7]
+	mi := &file_furrow_v1_state_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +681,7 @@ func (x *StateFileHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateFileHeader.ProtoReflect.Descriptor instead.
 func (*StateFileHeader) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_state_api_proto_rawDescGZIP(), []int{7}
+	return file_furrow_v1_state_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StateFileHeader) GetPipeline() string {
@@ -516,7 +716,23 @@ var File_furrow_v1_state_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_state_api_proto_rawDesc = "" +
 	"\n" +
-	"\x19furrow/v1/state_api.proto\x12\tfurrow.v1\"\xaf\x01\n" +
+	"\x19furrow/v1/state_api.proto\x12\tfurrow.v1\"\x8f\x01\n" +
+	"\x0fGetStateRequest\x12\x1a\n" +
+	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x14\n" +
+	"\x05stage\x18\x02 \x01(\tR\x05stage\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\x12\x1d\n" +
+	"\n" +
+	"start_name\x18\x04 \x01(\fR\tstartName\x12\x19\n" +
+	"\bend_name\x18\x05 \x01(\fR\aendName\"\x89\x01\n" +
+	"\x10GetStateResponse\x12/\n" +
+	"\aentries\x18\x01 \x03(\v2\x15.furrow.v1.StateEntryR\aentries\x12&\n" +
+	"\x0fnext_start_name\x18\x02 \x01(\fR\rnextStartName\x12\x1c\n" +
+	"\tpartition\x18\x03 \x01(\rR\tpartition\"V\n" +
+	"\bKeyRange\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
+	"\n" +
+	"start_name\x18\x02 \x01(\fR\tstartName\x12\x19\n" +
+	"\bend_name\x18\x03 \x01(\fR\aendName\"\xaf\x01\n" +
 	"\rStateTransfer\x12\x1f\n" +
 	"\vpipeline_id\x18\x01 \x01(\x04R\n" +
 	"pipelineId\x12\x1a\n" +
@@ -554,11 +770,12 @@ const file_furrow_v1_state_api_proto_rawDesc = "" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\tR\x05stage\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12 \n" +
-	"\vparallelism\x18\x04 \x01(\rR\vparallelism2\x99\x01\n" +
+	"\vparallelism\x18\x04 \x01(\rR\vparallelism2\xde\x01\n" +
 	"\fStateService\x12>\n" +
 	"\tReadState\x12\x1b.furrow.v1.ReadStateRequest\x1a\x14.furrow.v1.StatePage\x12I\n" +
 	"\n" +
-	"WriteState\x12\x1c.furrow.v1.WriteStateRequest\x1a\x1d.furrow.v1.WriteStateResponseB0Z.furrow.example/furrow/proto/furrow/v1;furrowv1b\x06proto3"
+	"WriteState\x12\x1c.furrow.v1.WriteStateRequest\x1a\x1d.furrow.v1.WriteStateResponse\x12C\n" +
+	"\bGetState\x12\x1a.furrow.v1.GetStateRequest\x1a\x1b.furrow.v1.GetStateResponseB0Z.furrow.example/furrow/proto/furrow/v1;furrowv1b\x06proto3"
 
 var (
 	file_furrow_v1_state_api_proto_rawDescOnce sync.Once
@@ -572,32 +789,38 @@ func file_furrow_v1_state_api_proto_rawDescGZIP() []byte {
 	return file_furrow_v1_state_api_proto_rawDescData
 }
 
-var file_furrow_v1_state_api_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_furrow_v1_state_api_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_furrow_v1_state_api_proto_goTypes = []any{
-	(*StateTransfer)(nil),      // 0: furrow.v1.StateTransfer
-	(*ReadStateRequest)(nil),   // 1: furrow.v1.ReadStateRequest
-	(*WriteStateRequest)(nil),  // 2: furrow.v1.WriteStateRequest
-	(*WriteStateResponse)(nil), // 3: furrow.v1.WriteStateResponse
-	(*StatePage)(nil),          // 4: furrow.v1.StatePage
-	(*StateEntry)(nil),         // 5: furrow.v1.StateEntry
-	(*StateTimer)(nil),         // 6: furrow.v1.StateTimer
-	(*StateFileHeader)(nil),    // 7: furrow.v1.StateFileHeader
+	(*GetStateRequest)(nil),    // 0: furrow.v1.GetStateRequest
+	(*GetStateResponse)(nil),   // 1: furrow.v1.GetStateResponse
+	(*KeyRange)(nil),           // 2: furrow.v1.KeyRange
+	(*StateTransfer)(nil),      // 3: furrow.v1.StateTransfer
+	(*ReadStateRequest)(nil),   // 4: furrow.v1.ReadStateRequest
+	(*WriteStateRequest)(nil),  // 5: furrow.v1.WriteStateRequest
+	(*WriteStateResponse)(nil), // 6: furrow.v1.WriteStateResponse
+	(*StatePage)(nil),          // 7: furrow.v1.StatePage
+	(*StateEntry)(nil),         // 8: furrow.v1.StateEntry
+	(*StateTimer)(nil),         // 9: furrow.v1.StateTimer
+	(*StateFileHeader)(nil),    // 10: furrow.v1.StateFileHeader
 }
 var file_furrow_v1_state_api_proto_depIdxs = []int32{
-	0, // 0: furrow.v1.ReadStateRequest.transfer:type_name -> furrow.v1.StateTransfer
-	0, // 1: furrow.v1.WriteStateRequest.transfer:type_name -> furrow.v1.StateTransfer
-	4, // 2: furrow.v1.WriteStateRequest.page:type_name -> furrow.v1.StatePage
-	5, // 3: furrow.v1.StatePage.entries:type_name -> furrow.v1.StateEntry
-	6, // 4: furrow.v1.StatePage.timers:type_name -> furrow.v1.StateTimer
-	1, // 5: furrow.v1.StateService.ReadState:input_type -> furrow.v1.ReadStateRequest
-	2, // 6: furrow.v1.StateService.WriteState:input_type -> furrow.v1.WriteStateRequest
-	4, // 7: furrow.v1.StateService.ReadState:output_type -> furrow.v1.StatePage
-	3, // 8: furrow.v1.StateService.WriteState:output_type -> furrow.v1.WriteStateResponse
-	7, // [7:9] is the sub-list for method output_type
-	5, // [5:7] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	8, // 0: furrow.v1.GetStateResponse.entries:type_name -> furrow.v1.StateEntry
+	3, // 1: furrow.v1.ReadStateRequest.transfer:type_name -> furrow.v1.StateTransfer
+	3, // 2: furrow.v1.WriteStateRequest.transfer:type_name -> furrow.v1.StateTransfer
+	7, // 3: furrow.v1.WriteStateRequest.page:type_name -> furrow.v1.StatePage
+	8, // 4: furrow.v1.StatePage.entries:type_name -> furrow.v1.StateEntry
+	9, // 5: furrow.v1.StatePage.timers:type_name -> furrow.v1.StateTimer
+	4, // 6: furrow.v1.StateService.ReadState:input_type -> furrow.v1.ReadStateRequest
+	5, // 7: furrow.v1.StateService.WriteState:input_type -> furrow.v1.WriteStateRequest
+	0, // 8: furrow.v1.StateService.GetState:input_type -> furrow.v1.GetStateRequest
+	7, // 9: furrow.v1.StateService.ReadState:output_type -> furrow.v1.StatePage
+	6, // 10: furrow.v1.StateService.WriteState:output_type -> furrow.v1.WriteStateResponse
+	1, // 11: furrow.v1.StateService.GetState:output_type -> furrow.v1.GetStateResponse
+	9, // [9:12] is the sub-list for method output_type
+	6, // [6:9] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_state_api_proto_init() }
@@ -605,15 +828,15 @@ func file_furrow_v1_state_api_proto_init() {
 	if File_furrow_v1_state_api_proto != nil {
 		return
 	}
-	file_furrow_v1_state_api_proto_msgTypes[4].OneofWrappers = []any{}
-	file_furrow_v1_state_api_proto_msgTypes[6].OneofWrappers = []any{}
+	file_furrow_v1_state_api_proto_msgTypes[7].OneofWrappers = []any{}
+	file_furrow_v1_state_api_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_v1_state_api_proto_rawDesc), len(file_furrow_v1_state_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,5 +1,6 @@
 """Publish messages and consume results. A Client, with its producers and consumers, belongs to one thread."""
 
+import base64
 import os
 import time
 import uuid
@@ -235,6 +236,26 @@ class Client:
     def get_pipeline_status(self, pipeline: str) -> PipelineStatus:
         """Return the health of a pipeline, and the backlog and the queue, handler and commit time of each stage."""
         return decode_status(self._connection.call_procedure("GetPipelineStatus", {"name": pipeline}))
+
+    def get_state(self, pipeline: str, stage: str, key: str, *, name: str | None = None) -> dict[str, bytes]:
+        """Return the committed entries of key in a keyed stage, or only the named one. It needs the admin role.
+
+        The values are as the task has encoded them, which for Python is pickle. state.value has the name "".
+        Up to 1,000 entries or 4 MiB are from one step.
+        """
+        texts = {"key": key} if name is None else {"key": key, "startName": name, "endName": name + "\0"}
+        request = {"pipeline": pipeline, "stage": stage}
+        for field, text in texts.items():
+            request[field] = base64.b64encode(text.encode(errors="surrogateescape")).decode()
+        entries = {}
+        while True:
+            response = self._connection.call_procedure("StateService/GetState", request)
+            for entry in response.get("entries", []):
+                entry_name = base64.b64decode(entry.get("name", "")).decode(errors="surrogateescape")
+                entries[entry_name] = base64.b64decode(entry.get("value", ""))
+            if "nextStartName" not in response:
+                return entries
+            request["startName"] = response["nextStartName"]
 
     def set_secret(self, name: str, value: str) -> None:
         """Create a secret, or replace its value and so restart the tasks that use it."""

@@ -1,4 +1,4 @@
-// Package statetransfer exports the state of a task in pages, and imports such pages into a task that has never run.
+// Package statetransfer exports the state of a task in pages, and imports such pages into a task that has never run. It also reads single keys.
 package statetransfer
 
 import (
@@ -30,6 +30,8 @@ type Code interface {
 	// DiscardState ends the instance, and RetryTask starts another.
 	DiscardState()
 	RetryTask()
+	// AddStatus sets the kind of the code.
+	AddStatus(*taskstatus.Status)
 }
 
 // Config connects a Service to its task.
@@ -62,7 +64,11 @@ func NewService(config Config) *Service { return &Service{Config: config} }
 func (s *Service) Execute(c *request.Call) bool {
 	switch operation := c.Request.Operation.(type) {
 	case *proxypb.Request_ReadState:
-		s.readState(c, operation.ReadState)
+		if selected := operation.ReadState.KeyRange; selected != nil {
+			s.readKey(c, selected)
+		} else {
+			s.readState(c, operation.ReadState)
+		}
 	case *proxypb.Request_WriteState:
 		s.writeState(c, operation.WriteState)
 	default:

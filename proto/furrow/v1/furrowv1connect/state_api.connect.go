@@ -37,6 +37,8 @@ const (
 	StateServiceReadStateProcedure = "/furrow.v1.StateService/ReadState"
 	// StateServiceWriteStateProcedure is the fully-qualified name of the StateService's WriteState RPC.
 	StateServiceWriteStateProcedure = "/furrow.v1.StateService/WriteState"
+	// StateServiceGetStateProcedure is the fully-qualified name of the StateService's GetState RPC.
+	StateServiceGetStateProcedure = "/furrow.v1.StateService/GetState"
 )
 
 // StateServiceClient is a client for the furrow.v1.StateService service.
@@ -46,6 +48,9 @@ type StateServiceClient interface {
 	// WriteState replaces the state of a task that is paused and has never run a step. From page 0 until the last
 	// page, the task cannot run.
 	WriteState(context.Context, *connect.Request[v1.WriteStateRequest]) (*connect.Response[v1.WriteStateResponse], error)
+	// GetState reads committed entries of one key from the running task. They are all from one step, and no step that committed
+	// before the request is later. It is no transfer. UNAVAILABLE means that the state is moving, so repeat the request.
+	GetState(context.Context, *connect.Request[v1.GetStateRequest]) (*connect.Response[v1.GetStateResponse], error)
 }
 
 // NewStateServiceClient constructs a client for the furrow.v1.StateService service. By default, it
@@ -71,6 +76,12 @@ func NewStateServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(stateServiceMethods.ByName("WriteState")),
 			connect.WithClientOptions(opts...),
 		),
+		getState: connect.NewClient[v1.GetStateRequest, v1.GetStateResponse](
+			httpClient,
+			baseURL+StateServiceGetStateProcedure,
+			connect.WithSchema(stateServiceMethods.ByName("GetState")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -78,6 +89,7 @@ func NewStateServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 type stateServiceClient struct {
 	readState  *connect.Client[v1.ReadStateRequest, v1.StatePage]
 	writeState *connect.Client[v1.WriteStateRequest, v1.WriteStateResponse]
+	getState   *connect.Client[v1.GetStateRequest, v1.GetStateResponse]
 }
 
 // ReadState calls furrow.v1.StateService.ReadState.
@@ -90,6 +102,11 @@ func (c *stateServiceClient) WriteState(ctx context.Context, req *connect.Reques
 	return c.writeState.CallUnary(ctx, req)
 }
 
+// GetState calls furrow.v1.StateService.GetState.
+func (c *stateServiceClient) GetState(ctx context.Context, req *connect.Request[v1.GetStateRequest]) (*connect.Response[v1.GetStateResponse], error) {
+	return c.getState.CallUnary(ctx, req)
+}
+
 // StateServiceHandler is an implementation of the furrow.v1.StateService service.
 type StateServiceHandler interface {
 	// ReadState returns the next page of the committed state that the task had at about the time of page 0.
@@ -97,6 +114,9 @@ type StateServiceHandler interface {
 	// WriteState replaces the state of a task that is paused and has never run a step. From page 0 until the last
 	// page, the task cannot run.
 	WriteState(context.Context, *connect.Request[v1.WriteStateRequest]) (*connect.Response[v1.WriteStateResponse], error)
+	// GetState reads committed entries of one key from the running task. They are all from one step, and no step that committed
+	// before the request is later. It is no transfer. UNAVAILABLE means that the state is moving, so repeat the request.
+	GetState(context.Context, *connect.Request[v1.GetStateRequest]) (*connect.Response[v1.GetStateResponse], error)
 }
 
 // NewStateServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -118,12 +138,20 @@ func NewStateServiceHandler(svc StateServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(stateServiceMethods.ByName("WriteState")),
 		connect.WithHandlerOptions(opts...),
 	)
+	stateServiceGetStateHandler := connect.NewUnaryHandler(
+		StateServiceGetStateProcedure,
+		svc.GetState,
+		connect.WithSchema(stateServiceMethods.ByName("GetState")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/furrow.v1.StateService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case StateServiceReadStateProcedure:
 			stateServiceReadStateHandler.ServeHTTP(w, r)
 		case StateServiceWriteStateProcedure:
 			stateServiceWriteStateHandler.ServeHTTP(w, r)
+		case StateServiceGetStateProcedure:
+			stateServiceGetStateHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -139,4 +167,8 @@ func (UnimplementedStateServiceHandler) ReadState(context.Context, *connect.Requ
 
 func (UnimplementedStateServiceHandler) WriteState(context.Context, *connect.Request[v1.WriteStateRequest]) (*connect.Response[v1.WriteStateResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("furrow.v1.StateService.WriteState is not implemented"))
+}
+
+func (UnimplementedStateServiceHandler) GetState(context.Context, *connect.Request[v1.GetStateRequest]) (*connect.Response[v1.GetStateResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("furrow.v1.StateService.GetState is not implemented"))
 }

@@ -1572,7 +1572,9 @@ type StateRequest struct {
 	TransferId uint64                 `protobuf:"fixed64,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
 	PageIndex  uint64                 `protobuf:"varint,2,opt,name=page_index,json=pageIndex,proto3" json:"page_index,omitempty"`
 	// Only in write_state.
-	Page          *v1.StatePage `protobuf:"bytes,3,opt,name=page,proto3" json:"page,omitempty"`
+	Page *v1.StatePage `protobuf:"bytes,3,opt,name=page,proto3" json:"page,omitempty"`
+	// Only in read_state, from protocol version 4. The request then starts no transfer, and its reply has the first of these entries.
+	KeyRange      *v1.KeyRange `protobuf:"bytes,4,opt,name=key_range,json=keyRange,proto3" json:"key_range,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1624,6 +1626,13 @@ func (x *StateRequest) GetPageIndex() uint64 {
 func (x *StateRequest) GetPage() *v1.StatePage {
 	if x != nil {
 		return x.Page
+	}
+	return nil
+}
+
+func (x *StateRequest) GetKeyRange() *v1.KeyRange {
+	if x != nil {
+		return x.KeyRange
 	}
 	return nil
 }
@@ -2277,13 +2286,14 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\bproducer\x18\x01 \x01(\tR\bproducer\x124\n" +
 	"\x16since_unix_nanoseconds\x18\x02 \x01(\x10R\x14sinceUnixNanoseconds\"'\n" +
 	"\x0fDeleteProducers\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"x\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\xaa\x01\n" +
 	"\fStateRequest\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x1d\n" +
 	"\n" +
 	"page_index\x18\x02 \x01(\x04R\tpageIndex\x12(\n" +
-	"\x04page\x18\x03 \x01(\v2\x14.furrow.v1.StatePageR\x04page\"\x82\x04\n" +
+	"\x04page\x18\x03 \x01(\v2\x14.furrow.v1.StatePageR\x04page\x120\n" +
+	"\tkey_range\x18\x04 \x01(\v2\x13.furrow.v1.KeyRangeR\bkeyRange\"\x82\x04\n" +
 	"\aPublish\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\tR\bproducer\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12(\n" +
@@ -2390,8 +2400,9 @@ var file_furrow_proxy_v1_proxy_proto_goTypes = []any{
 	(*steplogpb.Cursor)(nil),     // 24: furrow.steplog.v1.Cursor
 	(*steplogpb.InputRange)(nil), // 25: furrow.steplog.v1.InputRange
 	(*v1.StatePage)(nil),         // 26: furrow.v1.StatePage
-	(*steplogpb.Producer)(nil),   // 27: furrow.steplog.v1.Producer
-	(v1.ConsumerScope)(0),        // 28: furrow.v1.ConsumerScope
+	(*v1.KeyRange)(nil),          // 27: furrow.v1.KeyRange
+	(*steplogpb.Producer)(nil),   // 28: furrow.steplog.v1.Producer
+	(v1.ConsumerScope)(0),        // 29: furrow.v1.ConsumerScope
 }
 var file_furrow_proxy_v1_proxy_proto_depIdxs = []int32{
 	3,  // 0: furrow.proxy.v1.Envelope.subscribe:type_name -> furrow.proxy.v1.Subscribe
@@ -2421,20 +2432,21 @@ var file_furrow_proxy_v1_proxy_proto_depIdxs = []int32{
 	25, // 24: furrow.proxy.v1.Request.stage_range:type_name -> furrow.steplog.v1.InputRange
 	15, // 25: furrow.proxy.v1.Request.empty_spool:type_name -> furrow.proxy.v1.EmptySpool
 	26, // 26: furrow.proxy.v1.StateRequest.page:type_name -> furrow.v1.StatePage
-	19, // 27: furrow.proxy.v1.Publish.messages:type_name -> furrow.proxy.v1.Message
-	27, // 28: furrow.proxy.v1.Publish.request_start:type_name -> furrow.steplog.v1.Producer
-	28, // 29: furrow.proxy.v1.OpenCursor.scope:type_name -> furrow.v1.ConsumerScope
-	1,  // 30: furrow.proxy.v1.Reply.outcome:type_name -> furrow.proxy.v1.Outcome
-	23, // 31: furrow.proxy.v1.Reply.error:type_name -> furrow.ident.v1.Error
-	27, // 32: furrow.proxy.v1.Reply.producer:type_name -> furrow.steplog.v1.Producer
-	22, // 33: furrow.proxy.v1.Reply.position:type_name -> furrow.steplog.v1.Position
-	27, // 34: furrow.proxy.v1.Reply.producers:type_name -> furrow.steplog.v1.Producer
-	26, // 35: furrow.proxy.v1.Reply.state_page:type_name -> furrow.v1.StatePage
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	27, // 27: furrow.proxy.v1.StateRequest.key_range:type_name -> furrow.v1.KeyRange
+	19, // 28: furrow.proxy.v1.Publish.messages:type_name -> furrow.proxy.v1.Message
+	28, // 29: furrow.proxy.v1.Publish.request_start:type_name -> furrow.steplog.v1.Producer
+	29, // 30: furrow.proxy.v1.OpenCursor.scope:type_name -> furrow.v1.ConsumerScope
+	1,  // 31: furrow.proxy.v1.Reply.outcome:type_name -> furrow.proxy.v1.Outcome
+	23, // 32: furrow.proxy.v1.Reply.error:type_name -> furrow.ident.v1.Error
+	28, // 33: furrow.proxy.v1.Reply.producer:type_name -> furrow.steplog.v1.Producer
+	22, // 34: furrow.proxy.v1.Reply.position:type_name -> furrow.steplog.v1.Position
+	28, // 35: furrow.proxy.v1.Reply.producers:type_name -> furrow.steplog.v1.Producer
+	26, // 36: furrow.proxy.v1.Reply.state_page:type_name -> furrow.v1.StatePage
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_furrow_proxy_v1_proxy_proto_init() }
