@@ -68,12 +68,12 @@ function describeOutage({ outageMs, isOutagePartial, quorumLoss }) {
   return outageMs ? `outage ${isOutagePartial ? "at least " : ""}${formatDuration(outageMs)}` : "outage unknown";
 }
 
-function renderTasks({ id, tasks = [] }) {
+function renderTasks({ id, tasks = [], isOutagePartial }) {
   const isExpanded = tasks.length > 0;
   const rows = tasks.map(({ name, newOwner = "none yet", outageMs }) => [name, newOwner, formatIfKnown(outageMs, formatDuration)]);
   return [
     createElement("button", { type: "button", "data-event": id, "aria-expanded": `${isExpanded}` }, isExpanded ? "Hide tasks" : "Show each task"),
-    createTable("moves", ["Task", "New owner", "Outage"], rows),
+    createTable("moves", ["Task", "New owner", isOutagePartial ? "Outage, at least" : "Outage"], rows),
   ];
 }
 
@@ -84,7 +84,7 @@ function renderEvent(event) {
       createElement("span", { class: "name" }, describeCause(event)),
       (event.movedTaskCount || event.strandedTaskCount) && `, ${describeOutage(event)}`,
       event.strandedTaskCount && createElement("p", { class: "note stranded" }, describeStranded(event)),
-      event.movedTaskCount && createElement("p", { class: "note" }, describeMoves(event)),
+      event.movedTaskCount && !event.tasks && createElement("p", { class: "note" }, describeMoves(event)),
       (event.movedTasks || event.strandedTasks) && renderTasks(event)),
     createElement("span", { class: "note" }, event.ageMs >= 2000 ? `${formatDuration(event.ageMs)} ago` : "now"));
 }
