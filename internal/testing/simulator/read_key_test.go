@@ -2,6 +2,7 @@ package simulator_test
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/taskstatus"
 	"furrow.example/furrow/internal/testing/simulator"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 	"furrow.example/furrow/task"
@@ -26,11 +28,12 @@ func startKeyReader(t *testing.T, seed uint64) *keyReader {
 	store := task.KeyedEntries(func(_ task.Context, entries task.Entries, message task.Message) error {
 		entries.Put("first", message.Payload)
 		entries.Put("second", message.Payload)
-		return nil
+		_, err := strconv.Atoi(string(message.Payload))
+		return err
 	})
 	cluster, err := simulator.StartCluster(simulator.Options{Seed: seed, NodeCount: 7, Handlers: task.Registry{"store": store}})
 	require.NoError(t, err)
-	pipeline, err := cluster.Submit("{name: survey, stages: [{name: store, handler: store}]}")
+	pipeline, err := cluster.Submit("{name: survey, stages: [{name: store, handler: store, max_attempts: 1}]}")
 	require.NoError(t, err)
 	r := &keyReader{Cluster: cluster, t: t, id: ident.NewTaskID(pipeline.ID, 0, 0)}
 	r.World.RunFor(3 * time.Second)
@@ -108,4 +111,25 @@ func TestReadsOfAKeyNeverGoBackAcrossFailovers(t *testing.T) {
 		}
 		require.Greater(t, readCount, 500)
 	}
+}
+
+func TestKeyOfAFailedTaskIsReadableWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	r := startKeyReader(t, 1)
+	r.commitNumber(1)
+	r.producer.Publish("plot", []byte("no number"))
+	r.World.RunFor(3 * time.Second)
+	status := r.GetTaskStatus(r.id)
+	require.Equal(t, taskstatus.Failed, status.State)
+	for _, host := range r.World.Hosts() {
+		if !slices.Contains(status.Replicas, host.Name) {
+			host.Crash()
+		}
+	}
+	r.World.RunFor(10 * time.Second)
+	require.False(t, r.Node(status.Replicas[1]).Control.IsConnected())
+	number := 0
+	r.startRead(status.Replicas[1], func(read int) { number = read })
+	r.World.RunFor(2 * time.Second)
+	require.Equal(t, 1, number)
 }
