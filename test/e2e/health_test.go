@@ -33,11 +33,11 @@ func TestHealth(t *testing.T) {
 	killTime := time.Now()
 	c.signalNodes(syscall.SIGKILL, "node2", "node3")
 	require.Regexp(t, `Nodes: +1 live of 3\n +silent: node2,node3\n`, c.runCommand("", "cluster", "status"))
-	const unknownRow = `(?m)^counted +1 +no +3 +3 +unknown +-$`
+	const unknownRow = `(?m)^counted +1 +no +3 +3 +unknown +- +normal$`
 	if hasSurvivingTask {
 		// That task is stalled after the timeout of its followers. Until then, the only valid health is unknown.
 		const stallTimeout = 10 * time.Second
-		stalledRow, deadline := regexp.MustCompile(`(?m)^counted +1 +no +3 +3 +stalled +(\d+s)$`), time.Now().Add(stallTimeout)
+		stalledRow, deadline := regexp.MustCompile(`(?m)^counted +1 +no +3 +3 +stalled +(\d+s) +normal$`), time.Now().Add(stallTimeout)
 		c.waitUntil("the pipeline is stalled", func() bool {
 			isOverdue := time.Now().After(deadline) // The duration of a slow command does not count.
 			output := c.runCommand("", "pipeline", "list")
@@ -55,6 +55,9 @@ func TestHealth(t *testing.T) {
 	} else {
 		require.Regexp(t, unknownRow, c.runCommand("", "pipeline", "list"))
 	}
+	c.waitUntil("the remedy names the quorum", func() bool {
+		return strings.Contains(c.runCommand("", "pipeline", "status", "counted"), "remedy:  the quorum is missing")
+	})
 	require.Regexp(t, `unreachable +- +- +- +- +owner "node\d" did not answer`, c.runCommand("", "pipeline", "status", "counted"))
 	require.Contains(t, c.runCommand("", "pipeline", "status", "counted", "--json"), `"backlog_count": null`)
 	c.requireFailure("the list lacks the cursors of the tasks", "", "consumer", "list", "counted")

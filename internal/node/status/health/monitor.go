@@ -35,7 +35,7 @@ type TaskStatus struct {
 	inputDelay          delay
 	hasRecentDeadLetter bool
 	isAwaitingArtifacts bool
-	// hasOwnDeadLetter means that a sample of this epoch has seen a new dead letter.
+	// hasOwnDeadLetter means that a dead letter has followed a sample of this epoch.
 	hasOwnDeadLetter bool
 }
 
@@ -87,12 +87,13 @@ func (m *Monitor) ListStatuses() (statuses []TaskStatus) {
 			continue
 		}
 		history := m.getHistory(current)
+		hasUnsampledDeadLetter := history.hasCounts && current.DeadLetterCount > history.deadLetterCount
 		status := TaskStatus{
 			Status:              current,
 			DetectionTime:       m.detection.getDetectionTime(current),
 			inputDelay:          history.inputs.measureDelay(now, countInputs(current)),
-			hasRecentDeadLetter: now < history.deadLetterDeadline,
-			hasOwnDeadLetter:    history.deadLetterDeadline > 0,
+			hasRecentDeadLetter: hasUnsampledDeadLetter || now < history.deadLetterDeadline,
+			hasOwnDeadLetter:    hasUnsampledDeadLetter || history.deadLetterDeadline > 0,
 		}
 		for _, consumer := range current.Consumers {
 			key, counts := countConsumed(consumer)
