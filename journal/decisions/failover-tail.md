@@ -1,6 +1,6 @@
 # The tail of the failover time
 
-Status: built. The changes remove single causes. **No run has shown a lower p99 for single losses**, and the guard of `field_half` was not measured on a quiet host.
+Status: built. The changes remove single causes, and shorten the median of correlated losses by 25 to 45 ms. **No run has shown a lower p99 for single losses**, and the guard of `field_half` was not measured on a quiet host.
 
 ## Classes
 
@@ -27,9 +27,12 @@ Samples of 15 to 41 s in `two_thousand_nodes` came from the testbed, which did n
 | --- | --- | --- |
 | Single losses | 1,321; 516 / 617 / 867 | 1,356; 518 / 611 / 945 |
 | The p99 of each seed | 777, 825, 962 | 874, 795, 1,510 |
+| Losses of 5 in 60, seed 21 | 343; 621 / 797 / 940 | 353; 576 / 764 / 1,053 |
+| Seed 22 | 308; 600 / 865 / 2,389 | 319; 567 / 771 / 2,231 |
+| Seed 23 | 457; 607 / 814 / 8,707 | 468; 582 / 803 / 1,621 |
 
-The later code includes unrelated changes. Seeds 3 to 5 had a p99 of 806, 816 and 858 ms with part of the changes. Fades on the path, about 2.7% of these samples, set the p99 near 800 ms.
-The slowest samples of seed 23 were tasks in a planned move, or without a second standby.
+The later code includes unrelated changes. Samples of many seconds include tasks that were unavailable. The single losses of seeds 3 to 5 had a p99 of 806, 816 and 858 ms with part of the changes. Fades on the path, about 2.7% of these samples, set the p99 near 800 ms.
+The slowest single losses of seed 23 were tasks in a planned move, or without a second standby.
 
 | False verdicts / fades; 60 detectors, 30 minutes | Field | Degraded | Narrowband |
 | --- | --- | --- | --- |

@@ -47,7 +47,7 @@ var takeoverCatalog = []defect{
 		name:     "P3 never renew a fenced owner",
 		file:     logDirectory + "/log.go",
 		original: "\tl.service.renewer.renewIfUnreplaced(l.task, l.assignedEpoch, isPassedEarly)\n",
-		mutated:  "",
+		mutated:  "\t_ = isPassedEarly\n",
 		check:    check{logDirectory, "TestFencedOwnerIsAssignedAgainIfItsLocalSuccessorIsLost", "before the renewal"},
 	},
 	{
