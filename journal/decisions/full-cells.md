@@ -36,7 +36,7 @@ When a corner zone is lost at load 0.4, one of its two linked cells carries this
 | Repetitions and copies | 1 | 6 | 7 | 7 | 3 |
 
 Reports, claims and manifests start a queue of 100 ms. It makes the acks of all paths overdue at once, and the probes, copies and their acks then keep it. The windows of the replays,
-which are 4% of the airtime, fall to four packets, so 128 KiB take seconds. Repairs and returns home, the first suspects, are absent from the first 1.8 s.
+which are 4% of the airtime, shrink until 128 KiB take seconds. Repairs and returns home, the first suspects, take under 1% in the first 1.8 s.
 
 ## Changes
 
@@ -45,7 +45,7 @@ which are 4% of the airtime, fall to four packets, so 128 KiB take seconds. Repa
 | **The transport measures the queue of the cell** over all paths together. From 15 ms, an ack is overdue only after three times that delay, waits up to twice as long for a carrier, and nothing is sent twice. | Two lost zones: p99 5.6 and 5.9 s before; 2.7 and 2.3 s without the longer wait of acks; 2.3 and 2.2 s with a wait of 100 ms. Load 1.5 with losses: latency p99 of each 4 s 0.67 to 1.37 s before, 0.52 to 0.85 after; slowest failover 2.8 and 0.8 s. | A lost last packet is repeated later while the queue lasts. Off on a flat network. |
 | **Cells as far as the fourth nearest are adjacent too.** Noise had decided which of them were, so one cell took up to 42 of a zone's 100 tasks. | The same zones: 2.8 and 1.9 s before, 1.5 and 1.6 s after. Two others: 1.2 and 1.9 s. | 19 ms of latency p50. The busiest link stays the same. |
 | **A busy task keeps its standby in a linked cell.** The cost of a second link is per message, and the gain of a wide spread is per task. | Load 1: latency p50 282 to 258 ms. Six lost zones: 1.2 to 1.8 s. | More changes of standbys at the start. They wait while the cell is full. |
-| **A last stage's new owner announces itself to its standbys.** Consumers at home use the second standby, which had waited for consensus. | From its first commit to the consumer, at the median: 148 ms before, about 35 after. Such waits were 5 of the 20 slowest failovers of `mesh_peak`. | Two messages |
+| **A last stage's new owner announces itself to its standbys.** Consumers at home use the second standby, which had waited for consensus. | From its first commit to the consumer, at the median: 148 ms before, about 35 after. Delivery was the longest phase in 5 of the 20 slowest failovers of `mesh_peak`. | Two messages |
 | **A verdict waits for the cell's queue,** by at most a sixth of the timeout. The claims and prefetches of a suspicion delayed the signs that a fade had ended. | With fades of 280 to 300 ms and cells at 70%: 5 false failovers in 36 s before, 1 after. | Up to 60 ms for a lost zone |
 | An owner repeats its own abandoned move, instead of waiting 63 s. | Not measured in a fleet | |
 
