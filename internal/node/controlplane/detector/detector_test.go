@@ -81,7 +81,7 @@ func TestNodeWithoutObserversChoosesThemAtItsNextHeartbeat(t *testing.T) {
 
 	fleet.AddNode()
 	sender.isChoiceStale = true
-	sender.sendHeartbeat(now + baseHeartbeatInterval, 0)
+	sender.sendHeartbeat(now+baseHeartbeatInterval, 0)
 	require.Len(t, sender.observers, 1)
 }
 
