@@ -63,7 +63,7 @@
 
 ## Tests
 
-- `TestRandomLossAndFadesDoNotLimitTheRate` passes with its seed, but with only 17 of 40 seeds on `d988ee97`. On the degraded radio, loss and fades do often give a path a rate limit.
+- `TestRandomLossAndFadesDoNotLimitTheRate` passes with its seed, but with only 18 of 40 seeds on `d988ee97`. On the degraded radio, loss and fades do often give a path a rate limit.
 - `TestRandomWorkloadsDrainFullDisks` fails on seed 36 of 60; CI runs six. Keyed state must grow there while other pipelines hold the headroom,
   which is documented to wait.
 - The tests of LOSS-32 need a kernel with `NETLINK_SOCK_DIAG`. Its [fix for macOS](bugs/loss-32-unread-socket.md#macos) was compiled, but has never run.

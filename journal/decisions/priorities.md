@@ -75,3 +75,23 @@ The fork of quic-go has stream priorities, but they are strict, and a connection
 routes, which also covers an update. Beside a saturating upload, a round trip of 40 ms takes 79 ms if that is normal, and 43 ms if it is bulk, which gets 87% of the rate (`TestBulkConnectionKeepsShorterQueuesThanANormalOne`).
 The Python client uses the kernel's TCP, and is not paced.
 
+## Results
+
+| `priorities`, realtime, ms | Without bulk | With bulk | Added |
+| --- | --- | --- | --- |
+| Latency p99 (S, seeds 1 to 6) | 691; 732; 647; 701; 654; 733 | 883; 732; 747; 834; 832; 801 | 0 to 192; 112 on average |
+| Failover p99 (S, 5 to 8 samples each) | 570; 565; 531; 511; 504; 535 | 634; 658; 568; 627; 654; 610 | 37 to 150 |
+| Latency p99 (T, seeds 1 and 2) | 816; 731 | 1,009; 1,042 | **193; 311** |
+| Failover p99 (T, 4 to 7 samples each) | 564; 782 | 914; 865 | **350**; 83 |
+
+The testbed ran on eight cores that other work kept 63 to 80% busy, also without bulk, so it neither meets nor refutes the target. With seed 2, bulk missed the delivery deadline by 7 s;
+with seed 1 it had 11 s to spare. One earlier run at 1,200 messages a second, on cores that were 56% busy, had 865 and 676 ms, and missed the deadline by 21 s.
+
+On three shared cores (T, seeds 1 and 2), the latency p99 of `urgent` was 530 and 534 ms in `frames_4mib`, and 617 and 641 ms in `frames_16mib`.
+
+## What stands in the way
+
+- Bulk carried only about 300 messages a second in the testbed, against 430 in the simulator. The likely cause is that the lateness of a busy CPU counts as a queue. Receive timestamps of the kernel would remove it.
+- Senders that start together still fill a downlink for two round trips. Only the receiver could prevent that, by granting rates.
+- Placement does not see a link that only bulk fills.
+- A mark in the IP header would let a radio with several queues do the same for `normal` overloads and for TCP. The emulator has one queue, so it was not built.
