@@ -119,6 +119,7 @@ bug, named by its id where it has one. [Open leads](open-leads.md) are suspicion
 - [Defaults that lost data or let someone in](decisions/access-defaults.md)
 - [A dashboard that a radio fleet can afford](decisions/dashboard.md)
 - [One definition of health](decisions/pipeline-health.md)
+- [Where latency goes, and reading one key](decisions/where-latency-goes.md)
 - [Revoking API tokens](decisions/token-revocation.md)
 - [The operations that users wait for](decisions/user-operations.md)
 - [Users' text in files, terminals and status](decisions/user-text.md)

@@ -147,3 +147,13 @@ func TestOverviewOfManyPipelinesCoversThemAll(t *testing.T) {
 	require.EqualValues(t, 1, result.GetMatchingPipelineCount())
 	require.Equal(t, overviewtest.FormatPipelineName(450), result.GetPipelines()[0].GetName())
 }
+
+func BenchmarkLastPageOf3000Pipelines(b *testing.B) {
+	fleet, request := overviewtest.NewFleet(600, 3000), &furrowv1.GetOverviewRequest{Health: "healthy", Offset: 2950}
+	for range 30 {
+		fleet.GetOverview(5*time.Second, request)
+	}
+	for b.Loop() { // No time passes, so this is the work of the serving node alone.
+		require.Len(b, fleet.GetOverview(0, request).GetPipelines(), 50)
+	}
+}
