@@ -12,7 +12,8 @@
 
 ## Hang
 
-- On a starved host, `frames_16mib` [delivers no frame for up to 110 s](decisions/large-messages.md#measurements). In the one run whose logs were read, false failovers and planned moves kept interrupting the transfers.
+- On a starved host, `frames_16mib` [delivered no frame for up to 110 s](decisions/large-messages.md#measurements). Planned moves no longer interrupt the transfers, but false failovers do; it was not run again.
+  On one core, one failover of `frames_4mib` took 16 s without any such event, and is not traced.
 - After a restart of 1,000 nodes, the voters needed 10 to 22 s to hear each other. [Two changes](decisions/reactor.md#after-a-restart-of-a-large-fleet) address that, but were not run at that size.
 - In the simulator, all of `degraded_radio` without churn has a latency p99 of about 30 s, and needs over 30 s to drain; a third of it has 8 s. The cause is not traced.
 - With 1,000 nodes on 500 machines (`6afe2e6e`), single pipelines stalled throughout a one-way partition of 50 nodes, each of which got its verdict. Three such partitions of 5 in 60 simulated nodes stalled none.
@@ -26,11 +27,10 @@
 - Placement ignores the artifacts of other stages. A task that does not fit beside them must fail to start before it moves, and tries only eight nodes.
 - If a spool has evicted a finished producer's name while a task still has its position, a new run of that name starts at 1, and may be held without any fault of the disk.
 - A fleet on a saturated host still [recovers slowly](decisions/fault-scenarios.md).
-- At 500 kbit/s and 400 ms, one message of 2 MB took 210 s and two moves. An owner whose downlink an upload overloads reports packet loss,
-  which the limit of two moves does not cover (HANG-69). An import of 1.2 MB took 237 s, and health then advises more disk.
+- At 500 kbit/s and 400 ms, one message of 2 MB takes [twice its limit](decisions/large-messages.md#500-kbits). An import of 1.2 MB took 237 s, and health then advises more disk.
 - At 500 kbit/s, with a fade of 1 to 3 s among five nodes every 6 s, 42 messages were still waiting over 180 s after a rescale, without new input. They arrived once the fades
-  had stopped (one run; the host's disk filled at its end). Three degradations and 53 changes of replicas suggest [OTHER-38](bugs/other-38-own-load-degrades-a-node.md).
-- At 500 kbit/s, the CLI sends 1.9 to 3.7 times the bytes of one message of 0.3 to 1 MB; `bbb3013` sent 2.5 times. The cause is not traced.
+  had stopped (one run; the host's disk filled at its end). Three degradations and 53 changes of replicas suggest [OTHER-38](bugs/other-38-own-load-degrades-a-node.md), which has been fixed since.
+- At 500 kbit/s, the CLI sends 1.9 to 3.7 times the bytes of one message of 0.3 to 1 MB; `bbb3013` sent 2.5 times. The cause is not traced. Without the moves of OTHER-38, the Go client sent about 1.5 times.
 - With a round trip of 1.2 s, no submission of the testbed is accepted at its first attempt, as with `bbb3013`. Delivery, failover and a drain work.
 - With a round trip of 240 ms and 2% loss, the simulator's random trials need over 90 s for their backlog on about one seed in eight, and over 5 minutes on one of 200.
 - 64 consumer streams on a link of 500 kbit/s reconnect often. In the simulated radio, followers were still replaced at 8 and 20 KiB/s.
@@ -41,7 +41,7 @@
   publish of 600 KiB at 1 Mbit/s took 47 s, and repeated its upload twice. A Python spool batch of heavily escaped keys and 16 MiB may exceed the request limit.
 - `publish --spool` to a remote node needs its first batch spooled within `--timeout`, even while it uploads (HANG-86). The start of an import does not
   extend that timeout either; one into 1,024 partitions timed out twice on a loaded host.
-- Large messages [miss their targets](decisions/large-messages.md#what-remains) for failover and latency. Keyed timers on a full disk ran at about 250 steps a second.
+- Large messages [miss their target](decisions/large-messages.md#what-remains) for a failover that shares a link with another frame. Keyed timers on a full disk ran at about 250 steps a second.
 - During a replacement of the whole fleet on small disks, a log of 27 MB stayed under-replicated for over 90 s, and its status gave no reason (one run).
 - A `pipeline resume` may still stop a task that waits for an undone change, while its code starts, it is unplaced, or its owner does not answer (HANG-93).
 - A `consume` without `--follow` may get `NOT_FOUND` after it has read results, if a first response arrives after the deletion of all its tasks (LOSS-48).

@@ -9,7 +9,8 @@ twice in 46 s, and the source moved twice. The median latency of those messages 
 loaded fleet, so it could not simply be removed. And a burst displaces a fifth of the heartbeats on such a link, while a report of loss had no transfer rate at all.
 
 **Fix.** A peer that has never sent three times the reported rate first measures its uplink with one padded echo (`rateProbe`), of at most 256 KiB and at doubling intervals.
-A report of loss has the highest rate of its episode.
+A report has the highest rate of its episode, also with loss, and with what clients have sent: without that, real processes still had three degradations for five messages, and then none.
+The probes took a tenth of the bytes of those short runs, so one that finds a narrow link now multiplies the interval by eight. The table precedes these two changes.
 
 | In the simulator | Runs with a degraded node: the test's cluster, 100 seeds | The same links with a client, 240 s, 24 seeds |
 | --- | --- | --- |
