@@ -67,3 +67,8 @@ the CPU time of the profiled nodes.
 | Concurrent mutations of one client share a probe for 400 ms. | The same trace. | With the former: 6.7, 7.3 and 8.8 s on busy cores. The mean probe took 21 ms. |
 
 We had guessed that submissions were slow because of the fleet's size. They took as long on 76 nodes as on 2,000: with 16 at a time, their rate is set by round trips and fsyncs.
+
+## The second runs
+
+The question: do these changes and [those to the takeover](local-verdicts.md) remove the long samples, the late verdicts and the false failovers at 2,000 nodes, and what is the tail then?
+Their causes showed only at full size.

@@ -28,7 +28,8 @@ func TestPriorityPassesEachInterface(t *testing.T) {
 		c.runCommand(fmt.Sprintf(fileFormat, step[1]), "pipeline", step[0], "-")
 		c.runCommand("command", "publish", "survey")
 		python := exec.CommandContext(t.Context(), "python3", "-c", priorityClientProgram)
-		python.Env = append(c.newCommand(t.Context()).Env, "PYTHONPATH=../../sdk/python")
+		python.Env = c.newCommand(t.Context()).Env
+		python.Env = append(python.Env, "PYTHONPATH=../../sdk/python")
 		output, err := python.CombinedOutput()
 		require.NoError(t, err, "%s", output)
 		require.Equal(t, "command\npython\n", c.runCommand("", "consume", "survey", "--consumer", "test", "--count", "2"))
