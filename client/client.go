@@ -39,7 +39,7 @@ type Client struct {
 	timeScale   sharedScale
 	location    location
 	sharedProbe sharedProbe
-	// hasProtocol4 is set once a node has accepted an upload in chunks.
+	// hasProtocol4 is set once a node has announced that version, or accepted an upload in chunks.
 	hasProtocol4 atomic.Bool
 	// ownSocket is nil if the caller supplied Config.PacketConn.
 	ownSocket net.PacketConn

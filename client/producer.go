@@ -187,6 +187,9 @@ func (p *Producer) Publish(ctx context.Context, message Message, done func(error
 		message.publishTime = time.Now()
 	}
 	staged, err := prepareMessage(&message)
+	if err == nil {
+		err = p.client.checkMetadataSupport(ctx, message, &p.client.hasProtocol4, p.client.FindLiveNode)
+	}
 	if err != nil {
 		return err
 	}

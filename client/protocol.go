@@ -3,9 +3,12 @@ package client
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/metadata"
 	"furrow.example/furrow/internal/model/spec"
+	"furrow.example/furrow/internal/server/api/wire"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
@@ -31,4 +34,21 @@ func (c *Client) requireProtocol4(ctx context.Context, subject string) error {
 		return errcode.New(errcode.Conflict, "%s needs protocol version 4, but the cluster has %d; upgrade all nodes", subject, max(1, status.GetProtocolVersion()))
 	}
 	return err
+}
+
+// checkMetadataSupport refuses the event time and the headers of message, unless the node of selectNode has protocol version 4.
+// A node of an earlier release would ignore them. hasProtocol4 caches a positive answer.
+func (c *Client) checkMetadataSupport(ctx context.Context, message Message, hasProtocol4 *atomic.Bool, selectNode func(context.Context) (string, error)) error {
+	if message.EventTime.IsZero() && len(message.Headers) == 0 || hasProtocol4.Load() {
+		return nil
+	}
+	request := &furrowv1.DiscoverRequest{RevocationHash: c.revocations.hash.Load()}
+	node, err := callSelectedNode(ctx, c, selectNode, c.rpc.Discover, request, wire.IsRetryable)
+	if err != nil {
+		return err
+	} else if !node.GetAcceptsRanges() {
+		return metadata.ErrUnsupported
+	}
+	hasProtocol4.Store(true)
+	return nil
 }

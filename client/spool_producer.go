@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"sync/atomic"
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/server/api/wire"
@@ -43,6 +44,8 @@ type SpoolProducer struct {
 	isAnonymous bool
 	pipelineID  uint64
 	runID       uint64
+	// hasProtocol4 is that of the node, which may have missed the upgrade of the others.
+	hasProtocol4 atomic.Bool
 
 	spooled producerPosition
 	// repeated is how far this run has repeated the spooled messages, while isRepeating.
@@ -79,7 +82,7 @@ func (c *Client) NewSpoolProducer(ctx context.Context, config SpoolConfig) (*Spo
 
 // Spool is Enqueue of each message, and Flush. If one of the messages is invalid, it enqueues none.
 func (p *SpoolProducer) Spool(ctx context.Context, messages ...Message) error {
-	if err := p.checkMessages(messages...); err != nil {
+	if err := p.checkMessages(ctx, messages...); err != nil {
 		return err
 	}
 	p.remainder = slices.Clone(messages)
@@ -89,15 +92,18 @@ func (p *SpoolProducer) Spool(ctx context.Context, messages ...Message) error {
 // Enqueue adds message to the next batch, and sends that if it is full. The message is known to be spooled only after Flush.
 // The caller must not modify the payload until then.
 func (p *SpoolProducer) Enqueue(ctx context.Context, message Message) error {
-	if err := p.checkMessages(message); err != nil {
+	if err := p.checkMessages(ctx, message); err != nil {
 		return err
 	}
 	return p.addMessage(ctx, message)
 }
 
-func (p *SpoolProducer) checkMessages(messages ...Message) error {
+func (p *SpoolProducer) checkMessages(ctx context.Context, messages ...Message) error {
 	for _, message := range messages {
 		if err := message.validate(); err != nil {
+			return err
+		}
+		if err := p.client.checkMetadataSupport(ctx, message, &p.hasProtocol4, p.selectNode); err != nil {
 			return err
 		}
 	}
@@ -244,6 +250,7 @@ func (p *SpoolProducer) sendRequest(ctx context.Context, request *furrowv1.Spool
 	request.Pipeline, request.PipelineId, request.Stage, request.Producer = p.config.Pipeline, p.pipelineID, p.config.Stage, p.config.Name
 	request.MinSpooledCount, request.MinSpooledPipelineId = max(p.config.MinSpooledCount, p.spooled.sequence), p.config.MinSpooledPipelineID
 	request.MayRepeat, request.IsAppending, request.RunId = !p.isAnonymous && !p.config.Append, !p.isAnonymous && p.config.Append, p.runID
-	selectNode := func(context.Context) (string, error) { return p.config.Address, nil }
-	return callSelectedNode(ctx, p.client, selectNode, p.client.spoolRPC.Spool, request, wire.IsRetryable)
+	return callSelectedNode(ctx, p.client, p.selectNode, p.client.spoolRPC.Spool, request, wire.IsRetryable)
 }
+
+func (p *SpoolProducer) selectNode(context.Context) (string, error) { return p.config.Address, nil }

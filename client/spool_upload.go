@@ -14,10 +14,9 @@ func (p *SpoolProducer) stagePayload(ctx context.Context, message Message, stage
 		Pipeline: p.config.Pipeline, PipelineId: p.pipelineID, Stage: p.config.Stage, Producer: p.config.Name,
 		Key: message.Key, PreviousHash: p.spooled.hash, Range: added,
 	}
-	selectNode := func(context.Context) (string, error) { return p.config.Address, nil }
 	for err == nil {
 		var response *furrowv1.StagePayloadResponse
-		response, err = callSelectedNode(ctx, p.client, selectNode, p.client.spoolRPC.StageSpoolPayload, request, wire.IsRetryable)
+		response, err = callSelectedNode(ctx, p.client, p.selectNode, p.client.spoolRPC.StageSpoolPayload, request, wire.IsRetryable)
 		if added.Offset = response.GetStagedBytes(); err != nil || added.Offset >= staged.GetSize() {
 			break
 		}

@@ -20,11 +20,15 @@ type announcement interface {
 	GetFailureTimeoutMs() uint32
 	GetIsDetached() bool
 	GetHasCells() bool
+	GetAcceptsRanges() bool
 }
 
 func (e *exchange) recordAnnouncement(announced announcement) {
 	e.timeScale.failureTimeoutMs.Store(announced.GetFailureTimeoutMs())
 	e.client.location.recordAnnouncement(announced)
+	if announced.GetAcceptsRanges() {
+		e.client.hasProtocol4.Store(true)
+	}
 	// A detached node may have learned nothing yet.
 	if fleet := &e.client.timeScale.failureTimeoutMs; !announced.GetIsDetached() || fleet.Load() == 0 {
 		fleet.Store(announced.GetFailureTimeoutMs())

@@ -56,6 +56,34 @@ func TestEventTimeAndHeadersPassEachInterface(t *testing.T) {
 	c.requireFailure("exceed the limit of 8192", "x", "publish", "survey", "--header", "a="+strings.Repeat("b", 8192))
 }
 
+const refusedMetadataProgram = `
+import sys
+from furrow.client import Client, FurrowError
+_, pipeline, address = sys.argv
+with Client.from_config() as client:
+    client._connection = client._connection.copy_for_node(address)
+    for run in (client.open_producer(pipeline), client.open_spool(pipeline, address=address)):
+        try:
+            with run as producer:
+                producer.enqueue("1", event_time=0)
+        except FurrowError as error:
+            print(error)
+`
+
+// requireRefusalOfMetadata asks the first node, which is upgraded, and the last, which would ignore the fields.
+func (c *cluster) requireRefusalOfMetadata(pipeline string) {
+	const refusal = "an event time and headers need protocol version 4"
+	for _, node := range []devNode{c.nodes[0], c.nodes[len(c.nodes)-1]} {
+		for _, flag := range []string{"--event-time=0", "--header=a=b"} {
+			c.requireFailure(refusal, "1\n", "publish", pipeline, flag, "--address", node.APIAddress)
+			c.requireFailure(refusal, "1\n", "publish", pipeline, flag, "--address", node.APIAddress, "--spool")
+		}
+		output, err := c.newPythonCommand("../..", "-c", refusedMetadataProgram, pipeline, node.APIAddress).CombinedOutput()
+		require.NoError(c.t, err, "%s", output)
+		require.Equal(c.t, 2, strings.Count(string(output), refusal), "%s", output)
+	}
+}
+
 // slowProgram makes the messages after the first wait.
 const slowProgram = `
 import time, furrow

@@ -227,6 +227,7 @@ func TestRollingUpgradeUnderFaultsLosesNothing(t *testing.T) {
 	f.updateDuringFailover()
 	f.applyLiveCode(upgraded, "update", old.nodes[0], "stateful", "live")
 	upgraded.requireRefusalOfArtifacts()
+	upgraded.requireRefusalOfMetadata("spooled")
 	f.killOwner(false)
 	f.upgradeNextNode()
 	f.upgradeNextNode()

@@ -30,6 +30,9 @@ var (
 	endEventTime = time.Date(2116, 1, 1, 0, 0, 0, 0, time.UTC)
 )
 
+// ErrUnsupported refuses an event time and headers while any node would drop them.
+var ErrUnsupported = errcode.New(errcode.InvalidArgument, "an event time and headers need protocol version 4 on every node")
+
 // Validate returns an error unless a message may have eventTime, which may be zero, and headers.
 func Validate(eventTime time.Time, headers map[string]string) error {
 	if !eventTime.IsZero() && (eventTime.Before(minEventTime) || !eventTime.Before(endEventTime)) {

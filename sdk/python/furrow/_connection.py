@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import Any, cast
 
 from furrow._error import FurrowError
+from furrow._metadata import UNSUPPORTED_MESSAGE, has_metadata
 from furrow._revocations import RevocationList
 from furrow._wire import RAW_CODEC, encode_request, read_response
 
@@ -116,6 +117,10 @@ class Connection:
             silence_timeout = self._get_silence_timeout() * _TIMEOUT_GROWTH_FACTOR ** timeout_counts[address]
             try:
                 connection = self._connect(_limit_timeout(silence_timeout, deadline))
+                if not self.accepts_ranges and has_metadata(request):  # A node of an earlier release would ignore it.
+                    self._discover_nodes(connection)
+                    if not self.accepts_ranges:
+                        raise FurrowError("INVALID_ARGUMENT", UNSUPPORTED_MESSAGE)
                 if update_request:
                     update_request()
                 codec = RAW_CODEC if self.accepts_ranges or read_stream else "json"

@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 from datetime import datetime, timedelta, timezone
-from typing import NoReturn
+from typing import Any, NoReturn
 
 _UNIX_EPOCH = datetime.fromtimestamp(0, timezone.utc)
 _MICROSECOND = timedelta(microseconds=1)
@@ -10,6 +10,7 @@ _MIN_EVENT_TIME = datetime(1824, 1, 1, tzinfo=timezone.utc)
 _END_EVENT_TIME = datetime(2116, 1, 1, tzinfo=timezone.utc)
 _MAX_HEADER_BYTES = 8 << 10
 _HEADER_OVERHEAD_BYTES = 8
+UNSUPPORTED_MESSAGE = "an event time and headers need protocol version 4 on every node"
 
 EventTime = datetime | float
 """A datetime with a time zone, or seconds since 1970 as time.time returns them."""
@@ -54,6 +55,10 @@ def convert_event_time(event_time: EventTime | None) -> datetime | None:
     if not _MIN_EVENT_TIME <= event_time < _END_EVENT_TIME:
         raise ValueError(f"event_time {event_time} is not in the years 1824 to 2115")
     return event_time
+
+
+def has_metadata(request: Mapping[str, Any]) -> bool:
+    return any("eventTimeUnixNs" in fields or "headers" in fields for fields in request.get("messages", ()))
 
 
 def measure_headers(headers: Mapping[str, str]) -> int:

@@ -3,6 +3,7 @@ package gateway
 import (
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/metadata"
 	"furrow.example/furrow/internal/model/producerhash"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
@@ -210,7 +211,7 @@ func (g *Gateway) checkPublish(id ident.TaskID, producer string, firstSequence u
 // CheckMetadataSupport refuses an event time and headers while a member would drop them.
 func CheckMetadataSupport(state *controlstate.State, message Message) error {
 	if len(message.Metadata) > 0 && !state.HasProtocol4() {
-		return errcode.New(errcode.InvalidArgument, "an event time and headers need protocol version 4 on every node")
+		return metadata.ErrUnsupported
 	}
 	return nil
 }
