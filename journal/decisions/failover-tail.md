@@ -70,8 +70,20 @@ None was run again at that size. Simulated restarts with slow CPUs, seed 1:
 | 80; 2 ms | 41 s; 92 of 400 | 23 s; 0 |
 | 160; 1.5 ms | With the first change alone, 38 s; 100 of 800 | 39 s; 2 |
 
+Single seeds overstate this. Restarts of 45 nodes, by the CPU time of a message:
+
+| | 1.5 ms | 2 ms | 3 ms |
+| --- | --- | --- | --- |
+| Seeds with moved tasks | 0 of 18 | 2 of 18 | 5 of 18 |
+| The same, with both changes disabled | 0 of 9 | | 4 of 6 |
+| Duration, s | 13 to 21 | 18 to 67 | 23 to 85 |
+
+`TestSlowFleetKeepsItsTasksAfterAPowerCut` first used 3 ms, and so depended on its seed. It now uses 1.5 ms, and the two changes have unit tests.
+
 ## What remains
 
+- **Overloaded voters recover each other's instances for tens of seconds after a restart.** With 45 nodes, 2 ms and seed 1, they began about 1,100 recoveries in 35 s, up to 15 for one instance,
+  and no join completed meanwhile. Later, gaps of over 2 s between joins end the voters' wait, and a voter that is new awaits nobody.
 - An owner that fails while a planned move prepares is succeeded by the move's target, which may lack the log. That took 2.1 to 2.5 s in the simulator, although the displaced hot standby needs 0.65 s.
   The successor, the upstream owners and the voters must all prefer the same node, so the record has to show whether the target is ready.
 - A new standby could fetch its missing entries at the suspicion: about 140 ms for 0.4% of the samples.

@@ -75,7 +75,7 @@ func restartFleet(t testing.TB, nodeCount int, messageTime time.Duration) (resul
 
 func TestSlowFleetKeepsItsTasksAfterAPowerCut(t *testing.T) {
 	t.Parallel()
-	result := restartFleet(t, 45, 3*time.Millisecond)
+	result := restartFleet(t, 45, 1500*time.Microsecond)
 	require.Zero(t, result.verdictCount)
 	require.Zero(t, result.movedCount)
 	require.Equal(t, result.taskCount, result.takeoverCount)

@@ -225,6 +225,22 @@ func TestRestartedOwnerKeepsItsTaskAfterAFleetRestart(t *testing.T) {
 	require.Equal(t, restarted, NewPlanner(c.state, func(string) Condition { return Stable }).ChooseOwner(&task).Member)
 }
 
+func TestRestartedOwnerKeepsItsTaskWhileItsWitnessesHaveNotRejoined(t *testing.T) {
+	t.Parallel()
+	c := newAssignedCluster(20)
+	restarted := c.restartNode(newMember(0))
+	record, _ := c.state.Task(producerTask)
+	task := *record
+	task.Witnesses.Members = listMembers(5, 6, 7)
+	getCondition := func(name string) Condition {
+		if name == newMember(5).Name || name == newMember(6).Name {
+			return Suspected
+		}
+		return Stable
+	}
+	require.Equal(t, restarted, NewPlanner(c.state, getCondition).ChooseOwner(&task).Member)
+}
+
 func BenchmarkRankFollowers(b *testing.B) {
 	c, current := newAssignedCluster(600), listMembers(1, 2)
 	for b.Loop() {
