@@ -141,6 +141,11 @@ A later transport repaired a lost echo so quickly that its lag at 40% loss was a
 | Its tolerance is 30 ms | 0 | 2 |
 | **The same, unless the episode's mean lag exceeds 200 ms** | 0 | 1: a slow link whose overflow looks like loss, as in [OTHER-38](../bugs/other-38-own-load-degrades-a-node.md) |
 
+### Echoes overtake data
+
+Since flows share a link in turn, an echo no longer waits behind a log's writes. An owner whose link had fallen to 120 kB/s used 89% of it, but its echoes lagged by only 30 to 60 ms.
+The lag of a weakened link therefore includes the time for its unsent data. Of 24 such owners on eight simulated seeds, three stayed up for 30 s and four more for over 5 s; now the slowest is degraded after 3.4 s.
+
 ## Code that does not start on one node
 
 | Option | Result |
