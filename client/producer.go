@@ -83,6 +83,9 @@ type ProducerConfig struct {
 
 // Producer publishes messages to one stage. It is safe for concurrent use.
 //
+// While earlier messages are unacknowledged, small ones may wait up to 40 ms for others, unless the pipeline is realtime.
+// Flush ends that wait.
+//
 // It retries without limit while nodes fail or apply backpressure. Any other error fails all pending messages and all
 // later calls; the pending messages may or may not be stored.
 type Producer struct {

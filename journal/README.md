@@ -14,6 +14,7 @@ bug, named by its id where it has one. [Open leads](open-leads.md) are suspicion
 - [Emulating a mesh of shared cells](decisions/mesh-emulation.md)
 - [Overload: backpressure by lag](decisions/overload.md)
 - [When few nodes inherit all tasks of a class](decisions/overloaded-survivors.md)
+- [Packets and bytes per message](decisions/packets-per-message.md)
 - [Packets per node](decisions/packets-per-node.md)
 - [The radio is the bottleneck, one node at a time](decisions/radio-load.md)
 - [Where the time goes when radio, CPU or disk is scarce](decisions/scarcity-time-breakdown.md)

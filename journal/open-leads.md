@@ -26,6 +26,8 @@
   its predecessors' pipelines. The error advises a higher `disk-limit`, and not to wait.
 - Placement ignores the artifacts of other stages. A task that does not fit beside them must fail to start before it moves, and tries only eight nodes.
 - If a spool has evicted a finished producer's name while a task still has its position, a new run of that name starts at 1, and may be held without any fault of the disk.
+- `TestFullHopsOfAMeshAreReportedAndDegradeNoNode` failed with 6 of 24 values of `-seed-offset` at `ed997641`. Behind a full backhaul link, a pipeline may send in bursts that use under half
+  of it, and the link is still reported as full. The cause is not traced.
 - A fleet on a saturated host still [recovers slowly](decisions/fault-scenarios.md).
 - At 500 kbit/s and 400 ms, one message of 2 MB takes [twice its limit](decisions/large-messages.md#500-kbits). An import of 1.2 MB took 237 s, and health then advises more disk.
 - At 500 kbit/s, with a fade of 1 to 3 s among five nodes every 6 s, 42 messages were still waiting over 180 s after a rescale, without new input. They arrived once the fades

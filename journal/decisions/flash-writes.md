@@ -82,4 +82,4 @@ must read, and an eighth of the disk limit. A node that is short of files compac
 | Writing the last page alternately to two places | A commit of 4.3 kB still writes two pages. |
 | Filling the padding with checkpoints, copies and the owner's entries | It could save most of 163 kB. Records would span batches, and no longer become durable in call order. |
 
-The next saving is outside the WAL: a first stage's log stores both the published input and the output.
+A first stage's log stored both the published input and the output; [it no longer must](packets-per-message.md).
