@@ -28,6 +28,8 @@ type injector struct {
 	pipeline string
 	// refused holds the submissions that were sent while there was no quorum.
 	refused []Submission
+	// spoolingNode, if not nil, keeps its disk, which has the only copy of its spool.
+	spoolingNode *node
 }
 
 type fault struct {
@@ -139,7 +141,7 @@ func (i *injector) restartNodes(nodes []*node, damageDirectory func(string) erro
 	i.killNodes(nodes)
 	i.waitRandomTime()
 	for _, member := range nodes {
-		if damageDirectory != nil {
+		if damageDirectory != nil && member != i.spoolingNode {
 			require.NoError(i.t, damageDirectory(member.DataDirectory))
 		}
 	}
