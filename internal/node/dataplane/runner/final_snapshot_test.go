@@ -56,7 +56,10 @@ func (s *countingSource) Restore(r io.Reader) error {
 func startCountingSource(t *testing.T, options simulator.Options, settings string) *sourceFixture {
 	f := &sourceFixture{fixture: &fixture{t: t}}
 	options.NodeCount = 7
-	options.Handlers = task.Registry{"count": func(task.Config) (task.Task, error) { return &countingSource{sourceFixture: f}, nil }}
+	options.Handlers = task.Registry{
+		"count":  func(task.Config) (task.Task, error) { return &countingSource{sourceFixture: f}, nil },
+		"remind": func(task.Config) (task.Task, error) { return &remindingSource{countingSource{sourceFixture: f}}, nil },
+	}
 	var err error
 	f.Cluster, err = simulator.StartCluster(options)
 	require.NoError(t, err)
@@ -136,4 +139,45 @@ func TestFailedFinalSnapshotLosesNoStep(t *testing.T) {
 	f.requireCounts()
 	require.NoError(t, f.snapshotError)
 	require.Equal(t, 1, f.replayCount)
+}
+
+// remindingSource replaces its reminder with each message. Its ticks are steps that need replay.
+type remindingSource struct{ countingSource }
+
+func (s *remindingSource) Process(ctx task.Context, message task.Message) error {
+	if message.Timer == "" {
+		s.count++
+		ctx.SetTimer(fmt.Sprint("reminder", s.count%8), time.Hour)
+		ctx.CancelTimer(fmt.Sprint("reminder", (s.count-1)%8))
+	}
+	ctx.SetTimer("tick", 5*time.Millisecond)
+	return nil
+}
+
+func TestExportHasTheTimersThatTheStepsOfAFinalSnapshotSet(t *testing.T) {
+	t.Parallel()
+	f := startCountingSource(t, simulator.Options{Seed: 5}, "")
+	var err error
+	f.pipeline, err = f.Submit("{name: remind, stages: [{name: source, handler: remind}]}")
+	require.NoError(t, err)
+	f.World.RunFor(time.Second)
+	f.middle = ident.NewTaskID(f.pipeline.ID, 0, 0)
+	producer := f.NewProducer(f.middle, "producer")
+	var publishNext func()
+	publishNext = func() {
+		producer.Publish("key", make([]byte, imageBytes))
+		f.World.After(20*time.Millisecond, publishNext)
+	}
+	publishNext()
+	for range 10 {
+		f.World.RunFor(2 * time.Second)
+		pages := f.exportState(func() {})
+		var names []string
+		for _, page := range pages {
+			for _, timer := range page.Timers {
+				names = append(names, string(timer.Name))
+			}
+		}
+		require.ElementsMatch(t, []string{"tick", fmt.Sprint("reminder", binary.BigEndian.Uint64(pages[0].SnapshotData)%8)}, names)
+	}
 }

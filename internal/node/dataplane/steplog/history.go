@@ -110,6 +110,9 @@ func (h *History) addEntry(entry replog.Entry) error {
 		h.State = decodeState(record.Checkpoint.State)
 		h.HasSnapshot, h.FirstChunk = record.Checkpoint.HasSnapshot, record.Checkpoint.Data
 		h.MaxRevision, h.CheckpointTimers = record.Checkpoint.Revision, record.Checkpoint.State.GetTimers()
+		if record.Step != nil {
+			defer func() { h.CheckpointTimers = h.State.ListTimers() }()
+		}
 		h.SnapshotBytes, h.foundSnapshotBytes = record.Checkpoint.SnapshotBytes, uint64(len(h.FirstChunk))
 		h.snapshotRecord.index, h.snapshotRecord.lastIndex = record.Index, record.LastIndex
 		h.CheckpointBytes = record.CountCheckpointBytes()
