@@ -119,9 +119,7 @@ func (c *Checker) Observe(record Record) {
 			c.flow.addLocalStep(record.Node, event)
 		}
 	case *Snapshotted:
-		history := &c.flow.senders[event.Task].history
-		history.snapshotStep = max(history.snapshotStep, event.Step)
-		c.instances.observeSnapshot(record.Node, event, history.fixed.Step)
+		c.instances.observeSnapshot(record.Node, event, c.flow.senders[event.Task].history.fixed.Step)
 	case *Restored:
 		c.instances.observeRestore(record.Node, event)
 	case *Closed:

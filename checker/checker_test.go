@@ -17,9 +17,6 @@ func TestCorrectHistoriesHaveNoViolation(t *testing.T) {
 			h.record("", &Acknowledged{Message: published})
 			h.deliver(h.sink.process(output))
 		},
-		"snapshot and output replace a sampled message": func(h *testHistory) {
-			h.acknowledgeAfterOutputCopies(true, "a", "b", "c")
-		},
 		"source loses two snapshots with their steps": func(h *testHistory) {
 			h.allowFinalSnapshots()
 			h.forward(h.publish())
@@ -130,11 +127,17 @@ func TestEachCheckCanFail(t *testing.T) {
 			h.record("c", &Synced{Digest: published.Digest})
 			h.forward(published)
 		}},
-		{"output without a snapshot replaces a message", Durability, "message 1 of test/source/producer", func(h *testHistory) {
-			h.acknowledgeAfterOutputCopies(false, "a", "b", "c")
-		}},
-		{"snapshot and output on two nodes replace a message", Durability, "message 1 of test/source/producer", func(h *testHistory) {
-			h.acknowledgeAfterOutputCopies(true, "a", "b")
+		{"output is durable before the snapshot that replaces a message", Durability, "message 1 of test/source/producer", func(h *testHistory) {
+			h.allowFinalSnapshots()
+			h.source.hasSampledOutputs = true
+			published := h.publishUnacknowledged(true)
+			output := h.source.process(published)
+			h.source.takeSnapshot()
+			for _, node := range []string{"a", "b", "c"} {
+				h.record(node, &Synced{Digest: output.Digest})
+			}
+			h.record("", &Acknowledged{Message: published})
+			h.deliver(h.sink.process(output))
 		}},
 		{"acknowledged message is lost", Durability, "never reached test/source/0", func(h *testHistory) { h.publish() }},
 		{"output is lost", Durability, "never reached test/sink/0", func(h *testHistory) { h.source.process(h.publish()) }},

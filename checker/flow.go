@@ -77,8 +77,6 @@ type emission struct {
 	slot *slot
 	// verifiedCopyCount is the most copies that any acceptance has required.
 	verifiedCopyCount int
-	// readingSteps holds the steps that have read a published message. They are those of stateful tasks.
-	readingSteps []*step
 	// localSteps holds, by stage, the steps of the per-node tasks that have read the message.
 	localSteps map[int]localStep
 }
@@ -128,8 +126,6 @@ func (f *flow) acknowledge(message Message) {
 	case f.topology.IsPerNode(reader):
 		published.slot.accepted = published
 		f.acceptDerived(published)
-	case len(published.syncedNodes) < requiredCopies && f.isReplacedBySnapshot(reader, published):
-		f.accept(published, 0)
 	default:
 		f.accept(published, requiredCopies)
 	}

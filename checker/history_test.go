@@ -73,23 +73,6 @@ func (h *testHistory) allowFinalSnapshots() {
 	h.findings.topology.Pipelines[0].Stages[0].HasFinalSnapshots = true
 }
 
-// acknowledgeAfterOutputCopies passes a sampled message that no node has fsynced. Its output gets a third copy only afterwards.
-func (h *testHistory) acknowledgeAfterOutputCopies(hasSnapshot bool, nodes ...string) {
-	h.allowFinalSnapshots()
-	h.source.hasSampledOutputs = true
-	published := h.publishUnacknowledged(true)
-	output := h.source.process(published)
-	if hasSnapshot {
-		h.source.takeSnapshot()
-	}
-	for _, node := range nodes {
-		h.record(node, &Synced{Digest: output.Digest})
-	}
-	h.record("", &Acknowledged{Message: published})
-	h.record("c", &Synced{Digest: output.Digest})
-	h.deliver(h.sink.process(output))
-}
-
 func (h *testHistory) deliver(result Message) { h.record("", &Delivered{Message: result}) }
 
 // forward passes a published message through the present source and sink to the consumer.

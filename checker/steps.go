@@ -15,13 +15,10 @@ type stepHistory struct {
 	// head is the position of the instance with the highest rank, which is headRank.
 	head     Position
 	headRank instanceRank
-	// snapshotStep is the highest step after which any instance has taken a snapshot.
-	snapshotStep uint64
 }
 
 type step struct {
 	input                Message
-	number               uint64
 	previousChain, chain uint64
 	// outputs holds the versions of each output: instances that process the same inputs emit the same number.
 	outputs [][]*emission
@@ -88,12 +85,9 @@ func (f *flow) observeStep(event *Stepped, rank instanceRank) {
 func (f *flow) addTentativeStep(history *stepHistory, event *Stepped, rank instanceRank) {
 	added := history.findStep(event.Position)
 	if added == nil {
-		added = &step{input: event.Input, number: event.Position.Step, previousChain: event.PreviousChain, chain: event.Position.Chain}
+		added = &step{input: event.Input, previousChain: event.PreviousChain, chain: event.Position.Chain}
 		added.outputs = make([][]*emission, len(event.Outputs))
 		history.tentative[event.Position.Step] = append(history.tentative[event.Position.Step], added)
-		if input := f.emissions[event.Input.Digest]; input != nil && f.topology.Endpoints[event.Input.Sender].IsProducer {
-			input.readingSteps = append(input.readingSteps, added)
-		}
 	}
 	for index, output := range event.Outputs {
 		if f.emissions[output.Digest] == nil {
@@ -102,14 +96,6 @@ func (f *flow) addTentativeStep(history *stepHistory, event *Stepped, rank insta
 			added.outputs[index] = append(added.outputs[index], version)
 		}
 	}
-}
-
-// isReplacedBySnapshot reports whether task may have committed a snapshot and its outputs instead of a published message.
-func (f *flow) isReplacedBySnapshot(task EndpointID, published *emission) bool {
-	return f.topology.hasFinalSnapshots(task) && slices.ContainsFunc(published.readingSteps, func(reading *step) bool {
-		return reading.number <= f.senders[task].history.snapshotStep &&
-			(len(reading.outputs) == 0 || slices.ContainsFunc(reading.outputs[0], (*emission).mayBeDurable))
-	})
 }
 
 // mayBeDurable is false for a sampled message that lacks a required copy.

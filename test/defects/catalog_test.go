@@ -6,6 +6,17 @@ const changeTrials = "TestGraphChangesUnderRandomFaults"
 
 var catalog = []defect{
 	{
+		name:     "P1 acknowledge an input before the snapshot that replaces it is durable",
+		file:     "internal/node/dataplane/stepper/append.go",
+		original: "case outcome.Append != nil:",
+		mutated: `case outcome.Snapshot != nil && outcome.Snapshot.IsWhole():
+			m.appendBatch(outcome.Completed, 0)
+			m.isBusy = true
+			m.Appender.AfterCommit(func() { m.isBusy = false; m.appendCheckpoint(&steplogpb.Record{}, *outcome.Snapshot) })
+		case outcome.Append != nil:`,
+		check: check{"internal/testing/testbed", "TestSmokeScenario", "was acknowledged or delivered when only nodes"},
+	},
+	{
 		name:     "P2 read a new edge before the end of the old ones",
 		file:     "internal/node/controlplane/controlstate/layout/layout.go",
 		original: "return isClosedAt(earlier, connection.OpenVersion)",

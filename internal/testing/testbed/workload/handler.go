@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -49,6 +50,10 @@ type stageTask struct {
 	// yet all of the state changes between checkpoints.
 	bulkState []byte
 	payload   []byte
+	// inputMarkers has two markers for each sampled published message since the last snapshot. They end the next one, which may
+	// replace those messages in the log, so that its fsyncs count as theirs. A per-node task has none.
+	inputMarkers []byte
+	isPerNode    bool
 }
 
 // progress is the meaningful part of a task's state.
@@ -58,12 +63,12 @@ type progress struct {
 }
 
 func newStageTask(config task.Config, recorder Recorder) (task.Task, error) {
-	t := &stageTask{recorder: recorder, instance: rand.Uint64()}
+	t := &stageTask{recorder: recorder, instance: rand.Uint64(), isPerNode: config.Node != ""}
 	if err := json.Unmarshal([]byte(config.Settings[behaviorSetting]), &t.behavior); err != nil {
 		return nil, fmt.Errorf("decode setting %s: %w", behaviorSetting, err)
 	}
 	index := config.Partition
-	if config.Node != "" { // The name ends with the node's index in its class.
+	if t.isPerNode { // The name ends with the node's index in its class.
 		index, _ = strconv.Atoi(config.Node[strings.LastIndex(config.Node, "-")+1:])
 	}
 	t.id = t.behavior.FirstTask + checker.EndpointID(index)
@@ -77,8 +82,12 @@ func newStageTask(config task.Config, recorder Recorder) (task.Task, error) {
 }
 
 func (t *stageTask) Process(ctx task.Context, message task.Message) error {
-	t.runStep(ctx, message, func(_ header, stepped *checker.Stepped) {
+	t.runStep(ctx, message, func(input header, stepped *checker.Stepped) {
 		t.progress.Position.Chain = mixHashes(stepped.PreviousChain, stepped.Input.Digest)
+		if isPublished := input.chain == 0; isPublished && stepped.Input.IsSampled && !t.isPerNode {
+			marker := encodeMarker(stepped.Input)
+			t.inputMarkers = append(append(t.inputMarkers, marker[:]...), marker[:]...)
+		}
 	})
 	return nil
 }
@@ -144,7 +153,11 @@ func (t *stageTask) Snapshot(w io.Writer) error {
 	if err := binary.Write(w, binary.LittleEndian, snapshotHeader{t.progress, t.computeChecksum()}); err != nil {
 		return err
 	}
-	_, err := w.Write(t.bulkState)
+	if _, err := w.Write(t.bulkState); err != nil {
+		return err
+	}
+	_, err := w.Write(t.inputMarkers)
+	t.inputMarkers = t.inputMarkers[:0]
 	return err
 }
 
@@ -152,12 +165,12 @@ func (t *stageTask) Restore(r io.Reader) error {
 	var restored snapshotHeader
 	headerErr := binary.Read(r, binary.LittleEndian, &restored)
 	_, stateErr := io.ReadFull(r, t.bulkState)
-	excessBytes, excessErr := io.Copy(io.Discard, r)
-	if excessErr != nil { // The node has ended the transfer, and discards this instance.
-		return excessErr
+	markers, markersErr := io.ReadAll(r)
+	if markersErr != nil { // The node has ended the transfer, and discards this instance.
+		return markersErr
 	}
-	t.progress = restored.Progress
-	isDamaged := headerErr != nil || stateErr != nil || excessBytes > 0 ||
+	t.progress, t.inputMarkers = restored.Progress, nil
+	isDamaged := headerErr != nil || stateErr != nil || len(markers) != markerBytes*bytes.Count(markers, sampleTag) ||
 		restored.Checksum != t.computeChecksum()
 	t.recorder.Record(&checker.Restored{Task: t.id, Instance: t.instance, Step: t.progress.Position.Step, IsDamaged: isDamaged})
 	if isDamaged {
