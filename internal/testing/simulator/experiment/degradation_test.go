@@ -2,7 +2,6 @@ package experiment_test
 
 import (
 	"log/slog"
-	"slices"
 	"testing"
 	"time"
 
@@ -13,26 +12,16 @@ import (
 	"furrow.example/furrow/internal/testing/testbed/scenario"
 )
 
-// runGrayFault requires that the faulty nodes and no others are degraded, and that delivery continues. A node
-// without CPU time may instead be Down from before its report until the end of the fault.
+// runGrayFault requires that the faulty nodes and no others are degraded, and that delivery continues.
 func runGrayFault(t *testing.T, fault scenario.Fault, selectNodes func(*experiment.Experiment) []string) {
 	t.Parallel()
-	var faultyNodes, downNodes []string
-	definition := loadTinyScenario(t)
-	result := runExperiment(t, definition, func(e *experiment.Experiment) {
+	var faultyNodes []string
+	result := runExperiment(t, loadTinyScenario(t), func(e *experiment.Experiment) {
 		faultyNodes = selectNodes(e)
 		e.InjectFault(fault, faultyNodes...)
-		if fault.Action == scenario.LimitCPU {
-			nodes := e.SelectNodes(scenario.Selector{All: true})
-			healthy := e.Node(nodes[slices.IndexFunc(nodes, func(name string) bool { return !slices.Contains(faultyNodes, name) })])
-			e.World.After(definition.Duration, func() {
-				downNodes = slices.DeleteFunc(slices.Clone(faultyNodes), func(name string) bool { return !healthy.Control.State().IsDown(name) })
-			})
-		}
 	})
 	require.Zero(t, result.UndeliveredCount)
-	downNodes = slices.DeleteFunc(downNodes, func(name string) bool { return slices.Contains(result.DegradedNodes, name) })
-	require.ElementsMatch(t, faultyNodes, append(downNodes, result.DegradedNodes...))
+	require.ElementsMatch(t, faultyNodes, result.DegradedNodes)
 	require.LessOrEqual(t, result.Latency.Max, 5000.0)
 }
 
