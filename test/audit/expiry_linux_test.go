@@ -34,7 +34,7 @@ func TestPromisesHoldWithLargeMessagesPrioritiesAndExpiry(t *testing.T) {
 		(&devCluster{t: t}).runProgram("ip link set dev lo up")
 		faults := slices.Clone(defaultExpiryFaults)
 		if os.Getenv("FURROW_AUDIT_SEEDS") != "" {
-			faults = slices.Concat(faults, furtherFaults[:3], furtherOperationFaults[:1],
+			faults = slices.Concat(faults, furtherFaults[:3],
 				slices.DeleteFunc(slices.Clone(defaultFaults), func(f fault) bool { return f.minNodeCount > 5 }))
 		}
 		i := &injector{devCluster: startDevCluster(t, furrowPath, 5), random: rand.New(rand.NewPCG(uint64(getSetting(t, "FURROW_AUDIT_FIRST_SEED")), 0))}

@@ -191,6 +191,9 @@ func (i *injector) flipBits(directory string) error {
 // copyDirectories saves the data directories that restoreDirectory returns to.
 func (i *injector) copyDirectories(nodes []*node) {
 	for _, member := range nodes {
+		if member == i.spoolingNode {
+			continue
+		}
 		i.pauseNodes([]*node{member}, func() {
 			require.NoError(i.t, os.CopyFS(member.DataDirectory+".stale", os.DirFS(member.DataDirectory)))
 		})
