@@ -14,8 +14,9 @@ func (s *session) hasRanges() bool { return s.outbox.proxy.config.Control.State(
 
 // applyResumeOffset runs before each part. It continues the message of which the subscriber has a prefix.
 func (s *session) applyResumeOffset(message steplog.Message) {
-	if message.Sequence == s.feed.after.Sequence+1 && s.resumeOffset < uint64(message.CountPayloadBytes()) && s.hasRanges() {
-		s.payloadOffset = max(s.payloadOffset, int(s.resumeOffset))
+	isAhead := uint64(s.payloadOffset) < s.resumeOffset && s.resumeOffset < uint64(message.CountPayloadBytes())
+	if isAhead && message.Sequence == s.feed.after.Sequence+1 && s.hasRanges() {
+		s.payloadOffset, s.loadedRange = int(s.resumeOffset), nil
 	}
 }
 
@@ -31,12 +32,15 @@ func (s *session) loadRange(message steplog.Message) (isLoaded bool) {
 		return true
 	}
 	if f := s.feed; !f.isReading && f.err == nil {
-		located := message.Stored.Locate(s.payloadOffset)
+		offset, located := s.payloadOffset, message.Stored.Locate(s.payloadOffset)
 		f.isReading = true
 		s.outbox.log.Read(located.Index, 1, func(entries []replog.Entry) {
-			if f.isReading = false; len(entries) > 0 && entries[0].Index == located.Index {
+			switch f.isReading = false; {
+			case len(f.queue) == 0 || f.queue[0].Position != message.Position || s.payloadOffset != offset:
+				// The read had to fetch the entry, and the session has sent references meanwhile.
+			case len(entries) > 0 && entries[0].Index == located.Index:
 				s.loadedRange, f.err = located.Extract(entries[0].Data)
-			} else {
+			default:
 				s.payloadOffset, s.resumeOffset = 0, 0
 				f.discardTrimmedQueue()
 			}

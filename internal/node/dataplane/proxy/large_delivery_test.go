@@ -39,19 +39,26 @@ func (l *memoryLog) Read(index uint64, _ int, done func([]replog.Entry)) {
 	done(l.entries[index-1 : index])
 }
 
+// appendOutput returns a log with one step, and the environment of its owner.
+func appendOutput(output *steplogpb.Output) (log *memoryLog, env platform.Env) {
+	log, world := &memoryLog{}, sim.NewWorld(1)
+	world.AddHost("n1", func(started platform.Env) {
+		env = started
+		steplog.LoadHistory(env.Clock, log, 0, nil, func(history *steplog.History, _ error) {
+			steplog.NewAppender(env.Clock, log, history, nil).Append(&steplogpb.Record{Step: &steplogpb.Step{Outputs: []*steplogpb.Output{output}}})
+		})
+	}).Start()
+	world.RunFor(time.Millisecond)
+	return log, env
+}
+
 func TestReadersOfALargeOutputNeitherReadNorHoldItsPayload(t *testing.T) {
 	const readerCount, payloadBytes = 16, 3 << 20
 	output := &steplogpb.Output{Payload: make([]byte, payloadBytes)}
 	for index := range readerCount {
 		output.Routes = append(output.Routes, &steplogpb.Route{Edge: uint32(steplog.EdgeTo(ident.NewTaskID(1, 1+index, 0)))})
 	}
-	log, world := &memoryLog{}, sim.NewWorld(1)
-	world.AddHost("n1", func(env platform.Env) {
-		steplog.LoadHistory(env.Clock, log, 0, nil, func(history *steplog.History, _ error) {
-			steplog.NewAppender(env.Clock, log, history, nil).Append(&steplogpb.Record{Step: &steplogpb.Step{Outputs: []*steplogpb.Output{output}}})
-		})
-	}).Start()
-	world.RunFor(time.Millisecond)
+	log, _ := appendOutput(output)
 	outbox := &Outbox{log: log, isCommitted: true}
 
 	var before, after runtime.MemStats
