@@ -49,7 +49,7 @@ type taskInstances struct {
 	newestNode   string
 	// checkpointStep is the step of the newest checkpoint that is known to have committed. A commit cannot be seen
 	// from outside, but an instance has one checkpoint in progress at a time, so its next snapshot implies it. With
-	// Stage.HasFinalSnapshots it may have several, so the step of the earlier snapshot must be fixed too.
+	// Stage.HasFinalSnapshots it may have several, so a step after the earlier snapshot must be fixed too.
 	checkpointStep uint64
 	// snapshotSteps holds the steps after checkpointStep at which any instance has taken a snapshot.
 	snapshotSteps []uint64
@@ -134,7 +134,11 @@ func (t *instanceTable) activate(node string, current *instance, event *Stepped)
 
 func (t *instanceTable) observeSnapshot(node string, event *Snapshotted, fixedStep uint64) {
 	current, task := t.getInstance(node, event.Instance), &t.tasks[event.Task]
-	for len(current.startedSteps) > 0 && (!t.topology.hasFinalSnapshots(event.Task) || current.startedSteps[0] <= fixedStep) {
+	// A final snapshot follows new steps, and waits for no earlier checkpoint. That one may have its own record after its step.
+	hasCommitted := func(step uint64) bool {
+		return !t.topology.hasFinalSnapshots(event.Task) || step < fixedStep || step == fixedStep && step == event.Step
+	}
+	for len(current.startedSteps) > 0 && hasCommitted(current.startedSteps[0]) {
 		task.checkpointStep, current.startedSteps = max(task.checkpointStep, current.startedSteps[0]), current.startedSteps[1:]
 	}
 	task.snapshotSteps = slices.DeleteFunc(task.snapshotSteps, func(step uint64) bool { return step <= task.checkpointStep })
