@@ -72,3 +72,21 @@ We had guessed that submissions were slow because of the fleet's size. They took
 
 The question: do these changes and [those to the takeover](local-verdicts.md) remove the long samples, the late verdicts and the false failovers at 2,000 nodes, and what is the tail then?
 Their causes showed only at full size.
+
+`1fa52ac3`, seed 1002, on 64 workers with a median of 6% of steal time. **The run failed with two reports of P3,** so its figures only guide the work. All 1,811,624 messages arrived.
+
+Both reports said that a source had recovered from before its last checkpoint. Both sources had replayed exactly up to the step of that checkpoint, so the log had their inputs, and the checkpoint was a record of its own after
+that step. The checker had taken it for committed when its step was accepted and the next snapshot began, which held until [a source could commit with a final snapshot](packets-per-message.md). It now needs a later step to be accepted.
+
+| | First run | Second run |
+| --- | --- | --- |
+| Failover p50 / p90 / p99, ms | 805 / 1,725 / 4,245 | 741 / 1,489 / 6,082 |
+| Failover p99 in each fault, ms | 2,060; 2,410; 4,245; 9,756 | 1,665; 1,418; 2,198; 13,908 |
+| End of the suspicion, p90; of the verdict, p99, ms | 402; 2,726 | 659; 1,493 |
+| False failovers | 574 | 452 |
+| Latency p50 / p99, ms | 649 / 1,863 | 589 / 1,746 |
+| Largest RSS, MiB; submitting all pipelines, s | 206; 88 | 164; 72 |
+| Handshakes; the control state, % of all bytes | 12; 15 | 11; 15 |
+
+The losses of zones improved, but [the tail](failover-tail.md) after the loss of a sixth of the tractors did not. The shared relays saved far fewer handshakes than the simulation of 400 nodes had suggested,
+so at this size most come from something else, probably the sessions with witnesses. The hosts also had less steal time than in the first run, which explains an unknown part of each gain.
