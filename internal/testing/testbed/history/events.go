@@ -55,6 +55,8 @@ type TaskStatus struct {
 	State          string
 	Reason         string `json:",omitempty"`
 	Standby        string
+	// IsAssigned means that the control state gives Epoch to the reporter. A successor runs before that.
+	IsAssigned bool
 }
 
 // VotersChanged is recorded by each voter of a new configuration.

@@ -336,3 +336,18 @@ func TestStealTimeGetsANote(t *testing.T) {
 	require.Equal(t, report.Machine{MeanCPU: 0.5, PeakCPU: 0.5, Steal: 0.2, PeakSteal: 0.3}, result.Machines[0])
 	require.Contains(t, result.Notes[0], "steal time")
 }
+
+func TestLossOfTheAssignedOwnerIsASampleAlthoughARivalReportsItsEpoch(t *testing.T) {
+	r := newTestRun()
+	reportStatus := func(at int, node string, isAssigned bool) {
+		r.record(at, node, &history.Status{Tasks: []history.TaskStatus{{Task: r.formatID(sinkTask), Epoch: 2, IsAssigned: isAssigned}}})
+	}
+	r.acquire(500, sinkTask, "e", 2)
+	reportStatus(600, "d", true)
+	reportStatus(700, "e", false)
+	r.disconnect(1000, true, "d")
+	r.acquire(5000, sinkTask, "f", 3)
+	r.deliver(5100, 1000, 3)
+	r.disconnect(6000, true, "e")
+	require.Equal(t, describeSingleSample(4100), r.finish().Failover)
+}

@@ -16,6 +16,8 @@ type Task struct {
 	// Owner is the node that has, or was assigned, the highest Epoch.
 	Owner string
 	Epoch uint64
+	// assignedEpoch is the highest epoch that its owner has reported as assigned.
+	assignedEpoch uint64
 	// ReplicaSets holds the sets of nodes that the untrimmed log is spread over. The last one is the current set, and
 	// the only one once repair has finished.
 	ReplicaSets  [][]string
@@ -104,6 +106,9 @@ func (t *TaskTable) Observe(record checker.Record) {
 		for _, status := range event.Tasks {
 			if id, found := t.resolveID(status.Task, status.Pipeline); found && status.Epoch >= t.tasks[id].Epoch {
 				t.setOwner(id, record.Node, status.Epoch)
+				if status.IsAssigned {
+					t.tasks[id].assignedEpoch = status.Epoch
+				}
 				t.tasks[id].Status, t.tasks[id].ReportedAt, t.tasks[id].Reporter = status, record.Time, record.Node
 				if taskstatus.State(status.State) == taskstatus.Running {
 					t.tasks[id].WasRunningAt, t.tasks[id].runningEpoch = record.Time, status.Epoch
@@ -152,8 +157,10 @@ func (t *TaskTable) observeTrace(id checker.EndpointID, node string, trace *hist
 }
 
 // setOwner takes another owner in the same epoch too: a successor starts with the epoch that it expects, which consensus may give to another node.
+// That node then stays the owner, or a late report of the successor would hide its loss.
 func (t *TaskTable) setOwner(id checker.EndpointID, owner string, epoch uint64) {
-	if previous := t.tasks[id]; epoch > previous.Epoch || epoch == previous.Epoch && owner != previous.Owner {
+	previous := t.tasks[id]
+	if epoch > previous.Epoch || epoch == previous.Epoch && epoch > previous.assignedEpoch && owner != previous.Owner {
 		t.tasks[id].Owner, t.tasks[id].Epoch, t.tasks[id].Status = owner, epoch, history.TaskStatus{}
 		t.onMove(id, previous)
 	}

@@ -71,6 +71,7 @@ func (o *observer) recordStatus() {
 			status.Tasks = append(status.Tasks, history.TaskStatus{
 				Task: owned.Task.String(), Pipeline: pipeline.Spec.GetName(), Epoch: owned.Epoch,
 				State: string(owned.State), Reason: owned.Reason, Standby: record.Standby,
+				IsAssigned: record.Owner == o.node.Env.Self && record.Epoch == owned.Epoch,
 			})
 		}
 	}
