@@ -5,6 +5,9 @@ from pathlib import Path
 
 from furrow._error import FurrowError
 
+# An earlier attempt may have stored the message, so it can neither be dropped nor replaced.
+_REMEDY = "flush cannot send it, so open the producer or the spool again"
+
 
 def _identify_content(status: os.stat_result) -> tuple[int, int, int]:
     return status.st_ino, status.st_size, status.st_mtime_ns
@@ -27,7 +30,8 @@ class FilePayload:
                 file.seek(start)
                 data, status = file.read(end - start), os.fstat(file.fileno())
         except OSError as error:
-            raise FurrowError("INVALID_ARGUMENT", f"read the payload: {error}") from error
+            raise FurrowError("INVALID_ARGUMENT", f"read the payload: {error}; without the file, {_REMEDY}") from error
         if _identify_content(status) != _identify_content(self._status):
-            raise FurrowError("INVALID_ARGUMENT", f"file {self._path} has changed while it was being published")
+            cause = f"file {self._path} has changed while it was being published"
+            raise FurrowError("INVALID_ARGUMENT", f"{cause}; {_REMEDY}")
         return data

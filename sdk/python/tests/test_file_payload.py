@@ -14,5 +14,5 @@ class FilePayloadTest(unittest.TestCase):
             payload = encode_message("", path).payload
             self.assertEqual((len(content), content[1000:3000]), (len(payload), payload[1000:3000]))
             path.write_bytes(content[:-1])
-            with self.assertRaisesRegex(FurrowError, "image.tiff has changed"):
+            with self.assertRaisesRegex(FurrowError, "image.tiff has changed.*open the producer or the spool again"):
                 payload[1000:3000]
