@@ -103,7 +103,9 @@ func TestFullHopsOfAMeshAreReportedAndDegradeNoNode(t *testing.T) {
 			require.NoError(t, err)
 			require.Empty(t, listFullHops(describeRadio(e)))
 			e.SetLoadFactor(40)
-			e.World.RunFor(12 * time.Second) // Standbys first leave the distant cells.
+			e.World.RunFor(10 * time.Second)
+			require.NotEmpty(t, listFullHops(describeRadio(e)))
+			e.World.RunFor(2 * time.Second) // Standbys first leave the distant cells.
 			utilizations := measureHops(e.World, 5*time.Second)
 			reported := listFullHops(describeRadio(e))
 			require.NotEmpty(t, reported)
