@@ -65,6 +65,7 @@
 
 ## Tests
 
+- `TestLargeMessagesUnderRandomFaults` requires a fault at a delivered range, of which 150 seeds had 12. About one in ten sets of 30 seeds has none, so an unrelated change can fail it.
 - `TestRandomLossAndFadesDoNotLimitTheRate` passes with its seed, but with only 18 of 40 seeds on `d988ee97`. On the degraded radio, loss and fades do often give a path a rate limit.
 - `TestRandomWorkloadsDrainFullDisks` fails on seed 36 of 60; CI runs six. Keyed state must grow there while other pipelines hold the headroom,
   which is documented to wait.

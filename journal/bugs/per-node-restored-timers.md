@@ -23,4 +23,5 @@
 Take a task that emits each key the first time that it sees it. A key that first came after the copy is in no state that still exists, and the node cannot compute one: the input
 is gone too, and only the code knows what its outputs imply. New input with that key is therefore emitted again, from the restored state as from an empty one. The only
 rule without a repetition holds all outputs for ever, which the operator has by keeping the report. `TestTaskContinuesFromTheRestoredStateAfterItsReportIsDiscarded` shows the effect.
-No independent reader has checked this argument.
+An independent model tester agrees, given that only a task's outputs cross the radio. Uploading the state with them would remove the limit for uploaded outputs,
+at the cost that such a stage exists to avoid; the workaround is that design. No repetition is uploaded before the operator has discarded a report.

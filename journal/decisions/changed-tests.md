@@ -181,3 +181,19 @@ An independent model reviewer compared these with the release. Each passes witho
 | `TestStepsShareARecordOnlyFromProtocolVersion3` | The bound on the records of a batch, which was deleted with the half for protocol 2. | `TestStepsOfABatchShareARecord` has the same bound, at protocols 3 and 4. |
 | `TestUnchangedCodeReplaysAfterAnUpdateInProtocolVersion1` (HANG-56) | The whole test. | `TestStepsBeforeAnUpdateOfProtocolVersion1NeedReplaysRevision` has its scenario. It requires the stop, and then all results after the remedy. |
 | `TestLateSurplusResultOfVersion2IsRefused` (WRONG-25) | The whole test. | `TestLateSurplusResultIsRefusedFromVersion3` has its program, in versions 2 and 3. |
+
+## Failover, meshes and the fixes of losses, after `d988ee97`
+
+An independent model tester wrote none of these changes.
+
+| Change | Judgement |
+| --- | --- |
+| `a6b567fa`: the testbed follows another owner in the same epoch | It is right to drop the sample of a successor that lost its epoch, and it shortens no sample. **It could omit a real one:** any later report of that successor took the task back, so a loss of the true owner before its next report, up to 1 s later, opened no outage. A test of the meter lost a failover of 4.1 s that way. An owner that reports its epoch as assigned now keeps it. |
+| `bc008abb`: full hops are compared with their utilization | Stricter about which hops are reported. It has no bound on their number, but none below 50% may be. |
+| `2eafa91a`: the same test measures from 12 to 17 s | **Weaker:** nothing required a report within 10 s. Restored, and it passes on 8 seeds. |
+| `683cc3e4`: the defect "local verdict while an observer hears the suspect", and a renamed test | As strict under the new rule. The defect is caught, and the test's body is unchanged. |
+| `273a2bb9`, `3e16b222`, `b7af0023`: two planted defects follow the source | The same defects, and both are caught. One did not compile between the last two commits. |
+| `795e9041`: entries of `suffixBytes/24` | As strict: the log keeps its proportion to the suffix. |
+| `2081b44f`: the rolling upgrade | Stricter. Each removed wait is in `waitForLiveProgress`. |
+| The tests of WRONG-44, LOSS-32 and SECURITY-7 | Stricter: expected failures became assertions. The first now covers two stages only; between the revisions of one, the manual states the limit. We did not run the second on macOS. |
+| `7d0f41aa`: the test of WRONG-36 | Only a fixture was extracted. It is still an expected failure, and its row remains. |
