@@ -3,21 +3,22 @@ package metadata
 import (
 	"encoding/json"
 	"math/big"
+	"regexp"
 	"strings"
 	"time"
 
 	"furrow.example/furrow/errcode"
 )
 
-// maxTimeTextBytes bounds the cost of an exact conversion.
-const maxTimeTextBytes = 64
+// secondsPattern accepts the numbers of JSON. Its lengths bound the cost of an exact conversion.
+var secondsPattern = regexp.MustCompile(`^-?\d{0,32}(\.\d{0,32})?([eE][-+]?\d{1,2})?$`)
 
 // ParseTime reads an event time in RFC 3339, or in seconds since 1970.
 func ParseTime(text string) (time.Time, error) {
 	if parsed, err := time.Parse(time.RFC3339Nano, text); err == nil && !parsed.IsZero() {
 		return parsed, Validate(parsed, nil)
 	}
-	if len(text) <= maxTimeTextBytes && strings.Trim(text, "-0123456789.") == "" {
+	if secondsPattern.MatchString(text) {
 		if seconds, isNumber := new(big.Rat).SetString(text); isNumber {
 			seconds.Mul(seconds, big.NewRat(int64(time.Second), 1))
 			if nanoseconds := new(big.Int).Quo(seconds.Num(), seconds.Denom()); nanoseconds.IsInt64() {
