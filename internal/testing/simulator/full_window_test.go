@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/internal/node/dataplane/taskstatus"
+	"furrow.example/furrow/internal/testing/knownbug"
 )
 
 const fullWindowCount = 40
@@ -47,8 +48,8 @@ func TestWindowsCloseAfterTheFirstInputHasFilledTheDisks(t *testing.T) {
 	}
 }
 
-func TestWindowsThatFillTheDisksDuringAnAbsenceCloseWithMoreSpace(t *testing.T) {
-	t.Parallel()
+// fillDisksDuringAbsence returns after the vehicle has.
+func fillDisksDuringAbsence(t *testing.T) *windowFixture {
 	f := startWindowFixture(t, framesStage+"- {name: ground, handler: identity}\n- {name: total, inputs: [frames, ground], handler: size, window: {size: 10s, idle_timeout: 3s}}\n")
 	f.World.RunFor(10 * time.Second)
 	f.World.Isolate("n9")
@@ -56,6 +57,19 @@ func TestWindowsThatFillTheDisksDuringAnAbsenceCloseWithMoreSpace(t *testing.T) 
 	f.World.RunFor(time.Minute)
 	require.Empty(t, f.consumer.Results)
 	f.World.Rejoin("n9")
+	return f
+}
+
+func TestWindowsThatFillTheDisksDuringAnAbsenceCloseWithMoreSpace(t *testing.T) {
+	t.Parallel()
+	f := fillDisksDuringAbsence(t)
 	f.setDiskCapacity(1 << 30)
 	f.requireFullWindows()
+}
+
+func TestWindowsThatFillTheDisksDuringAnAbsenceCloseAfterIt(t *testing.T) {
+	t.Parallel()
+	f := fillDisksDuringAbsence(t)
+	f.World.RunFor(4 * time.Minute)
+	knownbug.ExpectFailure(t, "HANG-110", len(f.consumer.Results) == fullWindowCount)
 }
