@@ -91,7 +91,8 @@ type Settings struct {
 // Advance follows the watermark of the task's inputs. If the closed time has risen, it returns what the task must log.
 func (c *Closer) Advance(inputs Watermark, s Settings) (risen *steplogpb.ClosedTime) {
 	isStarting := !c.isHeld && (!inputs.IsPermit && inputs.Time != None || c.hasMessage && s.Now >= c.idleStartTime)
-	if isStarting {
+	isImported := s.HasMessages && c.own.UnixNanoseconds == None && c.startupEndTime == 0 && !c.isHeld // Its producers have yet to start.
+	if isStarting || isImported {
 		c.startupEndTime = s.Now + s.IdleTimeout
 	}
 	if c.hasMessage {
