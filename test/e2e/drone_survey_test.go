@@ -245,8 +245,10 @@ func TestDroneSurveyGivesTheSameRowsUnderFaults(t *testing.T) {
 			s.killOwner("database")
 		default:
 			s.captureFrames(round)
+			s.signalNodes(leaveRangeSignal, "node6") // Its upload is incomplete.
 			s.restartVehicle("node7", vehicleConfig{Labels: droneLabels})
 			s.killOwner("detect")
+			s.signalNodes(returnSignal, "node6")
 			s.killOwner("yield_map")
 		}
 	})
