@@ -22,8 +22,8 @@ func (g *Gateway) requestProducers(id ident.TaskID, content *proxypb.Request, do
 	return g.sendRequest(id, content, func(reply *proxypb.Reply, err error) { done(reply.GetProducers(), err) })
 }
 
-// ReportEmptySpool sends a proxypb.EmptySpool. done receives the task's time of the fleet, or 0 after an error.
-func (g *Gateway) ReportEmptySpool(id ident.TaskID, producer string, since int64, done func(fleetTime int64)) (cancel func()) {
-	content := &proxypb.Request{Operation: &proxypb.Request_EmptySpool{EmptySpool: &proxypb.EmptySpool{Producer: producer, SinceUnixNanoseconds: since}}}
+// ReportEmptySpool sends report. done receives the task's time of the fleet, or 0 after an error.
+func (g *Gateway) ReportEmptySpool(id ident.TaskID, report *proxypb.EmptySpool, done func(fleetTime int64)) (cancel func()) {
+	content := &proxypb.Request{Operation: &proxypb.Request_EmptySpool{EmptySpool: report}}
 	return g.sendRequest(id, content, func(reply *proxypb.Reply, _ error) { done(reply.GetFleetUnixNanoseconds()) })
 }

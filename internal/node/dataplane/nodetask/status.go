@@ -80,7 +80,13 @@ func (t *task) mayHoldMessages() bool {
 	if directory := r.GetStage().GetSource().GetDirectory(); directory != nil && r.Clock.Now() < r.startTime+2*time.Duration(directory.SettleTimeMs)*time.Millisecond {
 		return true // Its first files have yet to settle.
 	}
-	return r.code.IsWithinBatch() || r.log.CommitIndex() < r.log.LastIndex() || r.code.Stepper.Watermarks.HasWaitingMessages()
+	return r.code.Stepper.Watermarks.HasWaitingMessages()
+}
+
+// hasPendingStep requires that mayHoldMessages is false.
+func (t *task) hasPendingStep() bool {
+	r := t.run
+	return r != nil && (r.code.IsWithinBatch() || r.log.CommitIndex() < r.log.LastIndex())
 }
 
 // explainStall returns why the task takes no input, or "". The API redacts that.

@@ -37,7 +37,7 @@ func newTask(node *Service, id ident.TaskID, pipelineName, stageName string) *ta
 	t := &task{node: node, id: id, stageName: stageName}
 	t.feed = node.Spools.OpenFeed(id.Pipeline(), pipelineName, stageName, t.updateRun)
 	t.feed.ExplainStall, t.feed.OnUncertainRelease = t.explainStall, t.trustInheritedTimers
-	t.feed.MayHoldMessages = t.mayHoldMessages
+	t.feed.MayHoldMessages, t.feed.HasPendingStep = t.mayHoldMessages, t.hasPendingStep
 	t.adoptionAlarm = platform.NewAlarm(node.env.Clock, t.followView)
 	if stored := node.storages[id]; stored != nil {
 		t.definition = stored.readDefinition()

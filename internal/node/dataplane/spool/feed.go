@@ -38,8 +38,10 @@ type Feed struct {
 	Refusal error
 	// ExplainStall returns why the task takes no input, or "".
 	ExplainStall func() string
-	// MayHoldMessages reports whether the task can emit anything for past events although its input is empty.
+	// MayHoldMessages reports whether the task can emit anything for events that precede its input.
 	MayHoldMessages func() bool
+	// HasPendingStep reports whether a step runs, or has not committed.
+	HasPendingStep func() bool
 	// OnUncertainRelease runs when an operator releases outputs of the task's pipeline that had IsUncertain.
 	OnUncertainRelease func()
 

@@ -56,6 +56,8 @@ type batchInfo struct {
 	number              uint64
 	unixMilliseconds    int64
 	messageCount, bytes int32
+	// eventTime is the lowest of its messages, or watermark.None if any has none.
+	eventTime int64
 	// firstSequence numbers the first message among those of producer. Both are zero if the batch was damaged at the start.
 	firstSequence uint64
 	producer      *spoolpb.Producer
@@ -72,6 +74,7 @@ func newBatchInfo(number uint64, batch *spoolpb.Batch) batchInfo {
 		payloadBytes += messages[0].StagedBytes
 	}
 	return batchInfo{
+		eventTime:        findLowestEventTime(messages),
 		isUncertain:      batch.GetIsUncertain(),
 		isAllResults:     batch != nil && !slices.ContainsFunc(messages, isDeadLetter),
 		isAllDeadLetters: batch != nil && !slices.ContainsFunc(messages, func(message *proxypb.Message) bool { return !isDeadLetter(message) }),

@@ -17,8 +17,12 @@ import (
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
-// minReportAge is the least age up to which the report of an empty spool is accepted.
-const minReportAge = 2 * time.Second
+const (
+	// minReportAge is the least age up to which the report of an empty spool is accepted.
+	minReportAge = 2 * time.Second
+	// timerProducer stands for the timers of a source. It is no valid name of a producer.
+	timerProducer = "(timers)"
+)
 
 // Watermarks connects package watermark to one task. It does nothing unless the task is, or leads to, a window or a join.
 type Watermarks struct {
@@ -254,6 +258,8 @@ func (w *Watermarks) observeSteps(batch []*Step) {
 			observe(published.Producer.Name, readEventTime(pending.metadata))
 		case published != nil:
 			observe(published.Producer.Name, findEarliestOutput(pending))
+		case pending.Logged.GetTimer() != nil && w.closer == nil: // The code reads another system.
+			observe(timerProducer, findEarliestOutput(pending))
 		case stage.Source.GetMqtt() != nil:
 			for _, output := range pending.Logged.Outputs { // No topic may pass for a spool.
 				observe(strings.TrimPrefix(string(output.Key), ident.SpoolProducerPrefix), readEventTime(output.Metadata))
@@ -303,7 +309,7 @@ func (w *Watermarks) Execute(c *request.Call) bool {
 	}
 	maxAge := max(minReportAge, 2*w.Env.Network.TimeScale().FailureTimeout())
 	if since := report.SinceUnixNanoseconds; since != 0 && since >= fleetTime-int64(maxAge) {
-		w.producers.ObserveEmptySpool(report.Producer, min(since, fleetTime))
+		w.producers.ObserveEmptySpool(report.Producer, min(since, fleetTime), report.HeldUnixNanoseconds)
 	}
 	c.Complete(&proxypb.Reply{FleetUnixNanoseconds: fleetTime})
 	return true

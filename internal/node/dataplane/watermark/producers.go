@@ -1,6 +1,7 @@
 package watermark
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -38,6 +39,8 @@ type producer struct {
 	silence, idleTime time.Duration
 	// lag is for how long it has been more than MaxAbsence behind another producer, as with a clock that was never set.
 	lag time.Duration
+	// isPermitBehind means that its last permit was more than MaxAbsence behind the fleet's clock. That counts as lag too.
+	isPermitBehind bool
 }
 
 // NewProducers continues from the logged inputs of a source. Each holds the watermark until it is heard, or times out.
@@ -91,11 +94,9 @@ func (p *Producers) ObserveMessage(name string, eventTime int64) (arrival *stepl
 	case eventTime != None && in.state == active:
 		in.time, in.idleTime = max(in.time, eventTime), 0
 	case eventTime != None:
-		in.state, in.time, in.idleTime, isNew = active, eventTime, 0, true
+		in.state, in.time, in.idleTime, in.lag, isNew = active, eventTime, 0, 0, true
 	case in.node == "":
 		return nil
-	case in.state == quiet:
-		in.state = following
 	}
 	if in.silence = 0; isNew {
 		return in.encode(name)
@@ -111,12 +112,16 @@ func (p *Producers) ObserveSpool(name string) (arrival *steplogpb.WatermarkInput
 	return p.addProducer(name).encode(name)
 }
 
-// ObserveEmptySpool follows ObserveSpool, if that spool has just been empty after the fleet's clock had shown since.
-func (p *Producers) ObserveEmptySpool(name string, since int64) {
+// ObserveEmptySpool follows ObserveSpool, if that spool has just been empty after the fleet's clock had shown since. If heldTime
+// is not nil, the spool has only been empty of messages before that event time.
+func (p *Producers) ObserveEmptySpool(name string, since int64, heldTime *int64) {
 	in := p.inputs[name]
 	if in.silence = 0; in.state != active || in.idleTime >= p.IdleTimeout {
-		in.lag = 0
-		in.applyPermit(since, p.last)
+		permit := min(since, *cmp.Or(heldTime, &since))
+		if in.isPermitBehind = permit+int64(p.MaxAbsence) < since; !in.isPermitBehind {
+			in.lag = 0
+		}
+		in.applyPermit(permit, p.last)
 	}
 }
 
@@ -128,7 +133,7 @@ func (p *Producers) Elapse(elapsed time.Duration, hasPendingMessage, isRevoked f
 		latestTime = max(latestTime, in.time)
 	}
 	for name, in := range p.inputs { // Their order has no effect.
-		if in.lag += elapsed; in.state != active || in.time+int64(p.MaxAbsence) >= latestTime {
+		if in.lag += elapsed; in.state != active && !in.isPermitBehind || in.state == active && in.time+int64(p.MaxAbsence) >= latestTime {
 			in.lag = 0
 		}
 		in.silence, in.idleTime = in.silence+elapsed, in.idleTime+elapsed

@@ -1467,14 +1467,17 @@ func (x *ProducerClaim) GetNeedsBinding() bool {
 	return false
 }
 
-// EmptySpool tells a task whose watermark may wait for a node that this node holds no message for it.
+// EmptySpool tells a task whose watermark may wait for a node that this node holds no message for it, or only later ones.
 type EmptySpool struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Producer string                 `protobuf:"bytes,1,opt,name=producer,proto3" json:"producer,omitempty"`
 	// The fleet_unix_nanoseconds of the reply that has just arrived, so that a delayed request shows its age. 0 only asks for that.
+	// If the node holds messages without an event time, it subtracts the age of the oldest.
 	SinceUnixNanoseconds int64 `protobuf:"fixed64,2,opt,name=since_unix_nanoseconds,json=sinceUnixNanoseconds,proto3" json:"since_unix_nanoseconds,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// If it holds messages with an event time, the lowest among the oldest batches of its spools.
+	HeldUnixNanoseconds *int64 `protobuf:"fixed64,3,opt,name=held_unix_nanoseconds,json=heldUnixNanoseconds,proto3,oneof" json:"held_unix_nanoseconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *EmptySpool) Reset() {
@@ -1517,6 +1520,13 @@ func (x *EmptySpool) GetProducer() string {
 func (x *EmptySpool) GetSinceUnixNanoseconds() int64 {
 	if x != nil {
 		return x.SinceUnixNanoseconds
+	}
+	return 0
+}
+
+func (x *EmptySpool) GetHeldUnixNanoseconds() int64 {
+	if x != nil && x.HeldUnixNanoseconds != nil {
+		return *x.HeldUnixNanoseconds
 	}
 	return 0
 }
@@ -2280,11 +2290,13 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\toperation\"O\n" +
 	"\rProducerClaim\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12#\n" +
-	"\rneeds_binding\x18\x02 \x01(\bR\fneedsBinding\"^\n" +
+	"\rneeds_binding\x18\x02 \x01(\bR\fneedsBinding\"\xb1\x01\n" +
 	"\n" +
 	"EmptySpool\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\tR\bproducer\x124\n" +
-	"\x16since_unix_nanoseconds\x18\x02 \x01(\x10R\x14sinceUnixNanoseconds\"'\n" +
+	"\x16since_unix_nanoseconds\x18\x02 \x01(\x10R\x14sinceUnixNanoseconds\x127\n" +
+	"\x15held_unix_nanoseconds\x18\x03 \x01(\x10H\x00R\x13heldUnixNanoseconds\x88\x01\x01B\x18\n" +
+	"\x16_held_unix_nanoseconds\"'\n" +
 	"\x0fDeleteProducers\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"\xaa\x01\n" +
 	"\fStateRequest\x12\x1f\n" +
@@ -2479,6 +2491,7 @@ func file_furrow_proxy_v1_proxy_proto_init() {
 		(*Request_StageRange)(nil),
 		(*Request_EmptySpool)(nil),
 	}
+	file_furrow_proxy_v1_proxy_proto_msgTypes[13].OneofWrappers = []any{}
 	file_furrow_proxy_v1_proxy_proto_msgTypes[16].OneofWrappers = []any{}
 	file_furrow_proxy_v1_proxy_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}

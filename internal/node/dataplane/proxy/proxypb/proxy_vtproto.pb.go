@@ -1343,6 +1343,12 @@ func (m *EmptySpool) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HeldUnixNanoseconds != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.HeldUnixNanoseconds))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.SinceUnixNanoseconds != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SinceUnixNanoseconds))
@@ -2635,6 +2641,9 @@ func (m *EmptySpool) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.SinceUnixNanoseconds != 0 {
+		n += 9
+	}
+	if m.HeldUnixNanoseconds != nil {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -5829,6 +5838,17 @@ func (m *EmptySpool) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SinceUnixNanoseconds = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldUnixNanoseconds", wireType)
+			}
+			var v int64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.HeldUnixNanoseconds = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
