@@ -197,3 +197,14 @@ An independent model tester wrote none of these changes.
 | `2081b44f`: the rolling upgrade | Stricter. Each removed wait is in `waitForLiveProgress`. |
 | The tests of WRONG-44, LOSS-32 and SECURITY-7 | Stricter: expected failures became assertions. The first now covers two stages only; between the revisions of one, the manual states the limit. We did not run the second on macOS. |
 | `7d0f41aa`: the test of WRONG-36 | Only a fixture was extracted. It is still an expected failure, and its row remains. |
+
+## The drone survey by event time
+
+An independent model tester compared `TestDroneSurveyGivesTheSameRowsUnderFaults` at `d988ee97` and after `e7d71489`. **It had lost one fault, and is otherwise stricter.**
+
+| Part | Verdict |
+| --- | --- |
+| Five killed owners, two reboots, two absences, the frames that stay on the drone, the position that is not finite, the comparison of two flights | Unchanged. |
+| Rows | Stricter: also their times and positions equal an offline computation. |
+| Maps | Stricter: each of 12 equals one that the database computes, and none may repeat. Before, only the last was compared, and its plots counted. |
+| A drone that leaves the range during its upload | **Lost**: the third round now waits for that upload. `742b2d495` restores the fault in the fourth round, and the test passed. |

@@ -59,6 +59,29 @@ Nothing was changed after this profile. Compaction could skip its scan while the
 **Pipelines without metadata** store and send no further byte, but the aim of no further CPU is missed. In four alternating runs of `BenchmarkTaskRate/in-process`, the cluster took 16.0 to 16.5 µs for a message
 before `4fa53d60`, and 17.2 to 17.8 µs with it. The rate fell from 112,000–120,000 to 100,000–108,000 a second. No function gained more than 1.2% of the profile; the larger message structs are the suspected cause.
 
+Later changes have made up for that. In alternating runs of 500,000 messages on a shared host, against `bbb3013` with the same benchmark:
+
+| Messages a second | `bbb3013` | Later code |
+| --- | --- | --- |
+| `b7af0023`, 8 cores, 4 runs | 157,688 to 183,658, mean 172,092 | 166,197 to 181,289, mean 173,006 |
+| `8f4ad510`, 3 cores, 5 runs | 109,442 to 142,802, median 132,881 | 122,676 to 167,393, median 143,402 |
+
+## A node that is never empty
+
+At first a node reported only while it held nothing, and so a busy one never did. Its report now has the lowest event time of the oldest batch of each spool that leads to the task. That bounds its permit,
+so the report never allows more than that of an empty node. A report without the bound closes windows ahead of a recorded backlog: `TestBacklogOfAFilterHoldsTheWatermarkAtItsEventTime` then fails.
+The time is not treated as a message of the producer, because the node's code may give its outputs other times. Messages without a time count with their age, up to 1.5 s.
+
+## Disks that fill during an absence
+
+None of these remedies for HANG-110 was built.
+
+| Option | Objection |
+| --- | --- |
+| Close the oldest windows after being blocked for `max_absence` | The vehicle may have returned in time, and be unable to upload. Its windows would be incomplete. |
+| Read only the input that holds the watermark | Vehicles share a collector, whose log has the others' messages first. |
+| The window tells its sources to refuse producers that are ahead, before its disks are full | It is exact. It needs a path upstream, a refusal for each producer, and a reserve for the logs in between. An MQTT source cannot refuse one topic. |
+
 ## Tests
 
 `TestWindowsAndJoinsUnderRandomFaults` compares all four operators with an offline computation, under the simulator's faults and rescales. Seeds 1 to 600 passed before it had stateful stages, and 1 to 150 and 601 to 800 with them.

@@ -360,3 +360,26 @@ A model that wrote none of these changes read each changed test, checker rule an
 | Other replaced entries of `test/defects` | Each plants the same defect in moved code. With the fixes above, all 48 are caught. |
 
 Reading diffs could not have found the loss in the tests of the witness fence, because a change of the product caused it. `make defects` did.
+
+# Event time, windows and expiry
+
+An independent model tester read this code, and used it through the CLI, Python and a Go subprocess, on real nodes and in the simulator.
+
+| Finding | Shown by | Now |
+| --- | --- | --- |
+| **Loss.** A node of `bbb3013` acknowledged a new client's message, and dropped its event time and headers. An upgraded node already refused it. | `publish`, with and without `--spool` | The Go and Python clients refuse it until the node announces protocol 4. The rolling upgrade tests both. |
+| **Wrong windows.** A source that emits from timers counted as idle, so its fastest partition closed the others' windows. | 83 of 200 messages were late | Its timers are a producer. |
+| **Wrong windows.** Imported messages started no wait for producers. | A producer that started 7 s after the resume was late, with an `idle_timeout` of 12 s | They start one. |
+| **Hang.** A node with continuous input never reported. If its keys selected other partitions, or its per-node code emitted nothing, it held all windows for `max_absence`, as a "silent node". | No window in a minute, from 5 messages a second with two partitions, and at 33 with a filter | It [reports its oldest event time](event-time.md#a-node-that-is-never-empty). |
+| An event time such as `1.777896E9` was refused, although JSON allows that notation. | `--event-time-field` | Accepted. |
+| **Hang.** Disks that fill during an absence. | The simulator | [Open](event-time.md#disks-that-fill-during-an-absence), as HANG-110. |
+
+**Without a finding.**
+
+- Two runs of all four operators in Python, on six nodes, with a client, a spool and a per-node filter, and times around 1970 and around the present. Each had two kills, a node stopped for 12 s, a pause, two rescales
+  and an update. All 3,736 and 3,726 results equaled an offline computation, in order, without a dead letter.
+- Event times of 0, -1.5 and both bounds; headers with control characters, at the limit, and 700 of them; payloads of 2 and 17 MiB. Each passed a producer, a spool, two per-node stages and both kinds of dead letters unchanged.
+- Malformed times, headers and window keys; empty and longest keys; a window of 300,000 messages; a window that an update adds; a `ttl` across a pause, a reboot of the spool and a rescale.
+- Expiry and range reads across a rescale. In the simulator: a source that is rescaled during an absence, a pause of a minute, and a window with a backlog of three minutes.
+
+Connectors and batch functions were only read, apart from the drone survey's test. No dead letter was published again.
