@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -44,10 +43,7 @@ func BenchmarkLargeMessages(b *testing.B) {
 		}
 		runPython := func(operation string) func(*testing.B) {
 			return func(b *testing.B) {
-				command := exec.CommandContext(b.Context(), "python3", "testdata/large_client.py", operation, m.pipeline, path, fmt.Sprint(m.count), address)
-				command.Env = append(os.Environ(), "FURROW_CONFIG="+c.ClientConfigPath(), "PYTHONPATH=../../sdk/python")
-				output, err := command.CombinedOutput()
-				require.NoError(b, err, "%s", output)
+				c.runPython(b, "testdata/large_client.py", operation, m.pipeline, path, fmt.Sprint(m.count), address)
 			}
 		}
 		c.runMeasured(b, "go_publish", m.publishMessages)

@@ -4,13 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
-	"net/http"
-	"os"
-	"os/exec"
 	"slices"
 	"syscall"
 	"testing"
@@ -122,34 +116,15 @@ func (s *spoolBenchmark) spoolInPython(b *testing.B) {
 	if s.isSingle {
 		arguments = append(arguments, "single")
 	}
-	command := exec.CommandContext(b.Context(), "python3", arguments...)
-	command.Env = append(os.Environ(), "PYTHONPATH=../../sdk/python", "FURROW_CONFIG="+s.cluster.ClientConfigPath())
-	output, err := command.CombinedOutput()
-	require.NoError(b, err, "%s", output)
+	s.cluster.runPython(b, arguments...)
 }
 
 func (s *spoolBenchmark) spoolInJSON(b *testing.B) {
-	transport := s.cluster.newTransport(b)
-	defer transport.CloseIdleConnections()
 	batchCount := max(1, 1<<20/(len(s.payload)+128))
 	if s.isSingle {
 		batchCount = 1
 	}
-	for remainingCount := s.count; remainingCount > 0; remainingCount -= batchCount {
-		type message struct {
-			Payload []byte `json:"payload"`
-		}
-		body, err := json.Marshal(jsonObject{"pipeline": s.pipeline, "messages": slices.Repeat([]message{{s.payload}}, min(batchCount, remainingCount))})
-		require.NoError(b, err)
-		request, err := http.NewRequestWithContext(b.Context(), http.MethodPost, "https://"+s.drone.APIAddress+"/furrow.v1.SpoolService/Spool", bytes.NewReader(body))
-		require.NoError(b, err)
-		request.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer " + s.cluster.ClientConfig().Token}}
-		response, err := transport.RoundTrip(request)
-		require.NoError(b, err)
-		answer, err := io.ReadAll(response.Body)
-		require.NoError(b, errors.Join(err, response.Body.Close()))
-		require.Equal(b, http.StatusOK, response.StatusCode, "%s", answer)
-	}
+	s.sendInJSON(b, s.drone.APIAddress, "SpoolService/Spool", batchCount)
 }
 
 // BenchmarkFlash measures what a camera's node, and the owner of the task that receives its messages, write in 30 s, and
