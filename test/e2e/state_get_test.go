@@ -40,6 +40,7 @@ print(read("north"), read("north", name=""), read("south"), len(read("wide")), s
 	require.Regexp(t, "(?s)^.{1,16}xxx.{1,4}$", c.runCommand("", append(getState, "north", "--name", "tile2-0000", "--raw")...))
 	c.requireFailure(`NOT_FOUND: key "south" has no state`, "", append(getState, "south")...)
 	c.requireFailure(`NOT_FOUND: key "north" has no entry "tile"`, "", append(getState, "north", "--name", "tile")...)
+	c.requireFailure(`TOO_LARGE: .* the name 4097;`, "", append(getState, "north", "--name", strings.Repeat("n", 4097))...)
 	c.requireFailure(`INVALID_ARGUMENT: each of the 2 partitions`, "", append(getState, "")...)
 	c.requireFailure(`NOT_FOUND: pipeline "survey" has no stage "other"`, "", "state", "get", "survey", "other", "north")
 	tasks := c.waitUntilHealthy("survey")

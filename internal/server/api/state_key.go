@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"context"
 
 	"connectrpc.com/connect"
@@ -45,8 +46,9 @@ func findTaskOfKey(pipeline *controlstate.Pipeline, stageName string, selected *
 	if err != nil {
 		return 0, err
 	}
-	switch stage, nameBytes := pipeline.Spec.GetStages()[id.StageIndex()], max(len(selected.GetStartName()), len(selected.GetEndName())); {
-	case len(selected.GetKey()) > task.MaxKeyBytes || nameBytes > task.MaxKeyBytes+1: // A bound may follow the longest name.
+	measureName := func(bound []byte) int { return len(bytes.TrimSuffix(bound, []byte{0})) } // A zero byte makes a bound follow its name.
+	switch stage, nameBytes := pipeline.Spec.GetStages()[id.StageIndex()], max(measureName(selected.GetStartName()), measureName(selected.GetEndName())); {
+	case len(selected.GetKey()) > task.MaxKeyBytes || nameBytes > task.MaxKeyBytes:
 		return 0, errcode.New(errcode.TooLarge, "the key has %d bytes and the name %d; the limit is %d", len(selected.GetKey()), nameBytes, task.MaxKeyBytes)
 	case spec.IsPerNode(stage):
 		return 0, errcode.New(errcode.InvalidArgument, "stage %q has placement: per_node, so its state stays on each node", stageName)
