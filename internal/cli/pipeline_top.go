@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/jedib0t/go-pretty/v6/table"
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	"furrow.example/furrow/errcode"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -20,6 +23,8 @@ const (
 	// The pause after a slow query is topPauseFactor times its duration, so that a narrow radio is mostly left to the pipelines.
 	topPauseFactor = 3
 	clearScreen    = "\x1b[H\x1b[2J"
+	// minFullTableWidth is the width of a terminal below which the rows of all columns would wrap.
+	minFullTableWidth = 100
 )
 
 func newTopCommand(connector *connector) *cobra.Command {
@@ -70,10 +75,29 @@ func showTop(ctx context.Context, in *invocation, isFirst bool) error {
 		in.Printf("%s at %s: %s, lag %s. Times are p50/p99 of the last 5 to 10 s.\n",
 			status.GetName(), time.Now().Format(time.TimeOnly), status.GetHealth().GetState(), formatLag(status.GetHealth().LagMs))
 		header := table.Row{"stage", "tasks", "steps/s", "input/s", "busy", "queue", "handler", "commit", "backlog", "spooled", "lag"}
-		printTable(in.Command, header, status.GetLatencies(), formatLatencyRow)
+		width := measureTerminalWidth(getRawWriter(in.OutOrStdout()))
+		printTable(in.Command, selectTopColumns(header, width), status.GetLatencies(), func(stage *furrowv1.StageLatency) table.Row {
+			return selectTopColumns(formatLatencyRow(stage), width)
+		})
 		printSpoolBacklogs(in.Command, status.GetSpools())
 		printHealth(in.Command, status.GetName(), status.GetHealth())
 	})
+}
+
+// measureTerminalWidth returns 0 unless stream is a terminal of a known size.
+func measureTerminalWidth(stream any) (width int) {
+	if file, isFile := stream.(*os.File); isFile {
+		width, _, _ = term.GetSize(int(file.Fd()))
+	}
+	return width
+}
+
+// selectTopColumns omits the task count and the input rate on a narrow terminal.
+func selectTopColumns(row table.Row, terminalWidth int) table.Row {
+	if terminalWidth <= 0 || terminalWidth >= minFullTableWidth {
+		return row
+	}
+	return slices.Concat(row[:1], row[2:3], row[4:])
 }
 
 func formatLatencyRow(stage *furrowv1.StageLatency) table.Row {
