@@ -6,6 +6,7 @@ from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
+from functools import lru_cache
 from itertools import accumulate, groupby, takewhile
 from operator import itemgetter
 from typing import Any, NamedTuple
@@ -31,6 +32,8 @@ from furrow._xxhash import compute_hash
 _BATCH_BYTES = 256 << 10
 # The messages are stored by the end of a run, so an unreachable cluster delays it only this long.
 _CLOSE_TIMEOUT_SECONDS = 3.0
+# Hashing a key takes longer than all other work on a small message.
+_hash_key = lru_cache(maxsize=4096)(compute_hash)
 
 
 def _decode_position(fields: dict[str, str]) -> Position:
@@ -136,7 +139,8 @@ class Producer:
 
     def _add_message(self, message: Message) -> None:
         self._has_messages = True
-        partition = self._partitions[compute_hash(message.key) % len(self._partitions)]
+        partition_count = len(self._partitions)
+        partition = self._partitions[_hash_key(message.key) % partition_count if partition_count > 1 else 0]
         if partition.repeated is not None:
             self._repeat_message(partition, partition.repeated.add_message(message))
             return

@@ -120,16 +120,21 @@ class Consumer:
 
     def acknowledge(self, results: Iterable[Result]) -> None:
         """Durably move the cursors past results, and past all earlier results of their partitions."""
+        last_results: dict[str, Result] = {}
+        for item in results:
+            prefix = _get_id_prefix(item.id)
+            if item.sequence >= last_results.get(prefix, item).sequence:
+                last_results[prefix] = item
         cursors = [
             {
                 "stage": item.stage,
                 "partition": item.partition,
                 "sequence": item.sequence,
                 "resultId": item.id,
-                "cursorIndex": self._cursor_indexes.get(_get_id_prefix(item.id), "0"),
+                "cursorIndex": self._cursor_indexes.get(prefix, "0"),
                 "receivedEpoch": str(self._find_received_epoch(item)),
             }
-            for item in results
+            for prefix, item in last_results.items()
         ]
         self._connection.call_procedure("Acknowledge", {**self._target, "cursors": cursors})
 

@@ -25,3 +25,11 @@ class ConsumerTest(unittest.TestCase):
             with self.assertWarns(UserWarning):
                 consumer.fetch()
         self.assertEqual(15, consumer.missed_count)
+
+    def test_acknowledgement_has_one_cursor_for_each_partition(self) -> None:
+        connection = mock.MagicMock()
+        positions = [(0, 7), (1, 3), (0, 9), (0, 8)]
+        results = [Result(f"task{index}/{number}", "", b"", "output", index, number) for index, number in positions]
+        Consumer(connection, "survey", "", "report", False).acknowledge(iter(results))
+        cursors = connection.call_procedure.call_args.args[1]["cursors"]
+        self.assertEqual(positions[2:0:-1], [(cursor["partition"], cursor["sequence"]) for cursor in cursors])
