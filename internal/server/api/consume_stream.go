@@ -97,7 +97,7 @@ func (s *server) openConsumeSession(ctx context.Context, first *furrowv1.Consume
 	c.checkedRevision.Store(first.GetTask().GetLayoutRevision())
 	windowBytes := stageWindowBytes / max(1, int(pipeline.Spec.GetStages()[task.StageIndex()].GetParallelism()))
 	history := gateway.ConsumerHistory{CursorIndex: first.GetCursorIndex(), ReceivedEpoch: first.GetReceivedEpoch()}
-	c.results = s.subscribe(task, c.output, c.consumer, first.GetScope(), history, first.AfterSequence, windowBytes, false, c.changed, c.fail,
+	c.results = s.subscribe(task, c.output, c.consumer, first.GetScope(), history, first.AfterSequence, windowBytes, 0, false, c.changed, c.fail,
 		gateway.RangeOptions{AcceptsRanges: first.GetAcceptsRanges(), ResumeSequence: first.GetResumeSequence(), ResumeOffset: first.GetResumeOffset()})
 	return c, nil
 }

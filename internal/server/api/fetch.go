@@ -110,7 +110,7 @@ func (s *server) Fetch(
 	for _, task := range tasks {
 		idPrefix := gateway.FormatResultIDPrefix(task, output)
 		history := gateway.ConsumerHistory{CursorIndex: request.Msg.GetCursorIndexes()[idPrefix]}
-		queue := s.subscribe(task, output, consumer, scope, history, nil, windowBytes, true, changed, fail, ranges)
+		queue := s.subscribe(task, output, consumer, scope, history, nil, windowBytes, f.remainingCount, true, changed, fail, ranges)
 		context.AfterFunc(ctx, queue.suspendSubscription)
 		cursor := &furrowv1.Cursor{Stage: getStageName(pipeline, task), Partition: uint32(task.Partition())}
 		f.partitions = append(f.partitions, fetchedPartition{queue, cursor, idPrefix, task.StageIndex(), hasLiveOwner[task], &fetchShare{}, false})

@@ -29,7 +29,7 @@ func (s *server) ReadPayload(
 	changed, history := newSignal(), gateway.ConsumerHistory{CursorIndex: read.GetCursorIndex(), ReceivedEpoch: read.GetEpoch()}
 	ranges := gateway.RangeOptions{AcceptsRanges: true, ResumeSequence: read.GetSequence(), ResumeOffset: read.GetOffset()}
 	queue := s.subscribe(task, selectOutput(read.GetDeadLetters()), read.GetConsumer(), furrowv1.ConsumerScope_CONSUMER_SCOPE_UNSPECIFIED, history,
-		new(read.GetSequence()-1), math.MaxInt, false, changed, fail, ranges)
+		new(read.GetSequence()-1), math.MaxInt, 0, false, changed, fail, ranges)
 	defer queue.unsubscribe()
 
 	for offset := int(read.GetOffset()); ; {

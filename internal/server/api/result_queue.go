@@ -41,10 +41,10 @@ type resultQueue struct {
 	cursorIndex             uint64
 }
 
-// subscribe returns a queue that notifies changed at each delivery. The caller must call unsubscribe.
+// subscribe returns a queue that notifies changed at each delivery. maxCount is 0 for any number of results. The caller must call unsubscribe.
 func (s *server) subscribe(
 	task ident.TaskID, output gateway.Output, consumer string, scope furrowv1.ConsumerScope, history gateway.ConsumerHistory, afterSequence *uint64,
-	maxWindowBytes int, isDeferred bool, changed signal, fail func(error), ranges gateway.RangeOptions,
+	maxWindowBytes, maxCount int, isDeferred bool, changed signal, fail func(error), ranges gateway.RangeOptions,
 ) *resultQueue {
 	q := &resultQueue{loop: s.loop, cursorIndex: history.CursorIndex, endsAtRange: ranges.MaxWholeBytes > 0}
 	s.loop.Post(func() {
@@ -59,7 +59,7 @@ func (s *server) subscribe(
 			})
 		q.subscription.WindowBytes = min(q.subscription.WindowBytes, maxWindowBytes)
 		q.subscription.OnProgress, q.subscription.IsDeferred = q.recordProgress, isDeferred
-		q.subscription.RangeOptions = ranges
+		q.subscription.RangeOptions, q.subscription.MaxCount = ranges, maxCount
 		q.subscription.OnOpen = func(startSequence uint64) {
 			q.recordOpening(startSequence)
 			changed.notify()

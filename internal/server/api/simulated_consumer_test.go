@@ -139,3 +139,36 @@ func TestFirstFetchWithAResultWaitsForTheCursorsOfDistantPartitions(t *testing.T
 		}
 	})
 }
+
+func TestFetchTransfersOnlyTheResultsThatItReturns(t *testing.T) {
+	const fetchCount = 3
+	virtualtime.RunTest(t, func(t *testing.T) {
+		cluster, pipeline := startTwoStagePipeline(t, 1)
+		id := ident.NewTaskID(pipeline.ID, 1, 0)
+		producer := cluster.NewProducer(ident.NewTaskID(pipeline.ID, 0, 0), "producer")
+		for range 2000 {
+			producer.Publish("", []byte("reading"))
+		}
+		cluster.World.RunFor(10 * time.Second)
+		require.Zero(t, producer.PendingCount())
+		partCount := 0
+		cluster.World.Intercept = func(packet sim.Packet) bool {
+			if envelope := decodeEnvelope(packet, platform.ServiceGateway); envelope.GetTask() == uint64(id) {
+				partCount += len(envelope.GetDelivery().GetParts())
+			}
+			return true
+		}
+		ctx, s := serveInVirtualTime(t, cluster)
+		for index := range fetchCount {
+			response, err := s.Fetch(ctx, connect.NewRequest(&furrowv1.FetchRequest{Pipeline: "survey", Consumer: "reader"}))
+			require.NoError(t, err)
+			require.Len(t, response.Msg.GetResults(), defaultFetchCount)
+			require.EqualValues(t, index*defaultFetchCount+1, response.Msg.GetResults()[0].GetSequence())
+			_, err = s.Acknowledge(ctx, connect.NewRequest(&furrowv1.AcknowledgeRequest{Pipeline: "survey", Consumer: "reader", Cursors: response.Msg.GetCursors()}))
+			require.NoError(t, err)
+		}
+		var sentCount int
+		require.NoError(t, s.loop.Call(ctx, func() { sentCount = partCount }))
+		require.Equal(t, fetchCount*defaultFetchCount, sentCount)
+	})
+}

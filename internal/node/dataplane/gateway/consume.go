@@ -83,6 +83,8 @@ type Subscription struct {
 	OnProgress func()
 	// WindowBytes may be lowered until the cursor is open.
 	WindowBytes int
+	// MaxCount may be set until then too. If it is not 0, the owner need not send more results than that.
+	MaxCount int
 	// IsDeferred may be set until the cursor is open. If results are waiting then, none is transferred before Resume.
 	IsDeferred bool
 	// RangeOptions may be set until then too.

@@ -24,6 +24,7 @@ type transferKey struct {
 	edge          steplog.Edge
 	startSequence uint64
 	windowBytes   int
+	maxCount      int
 	ranges        RangeOptions
 }
 
@@ -43,12 +44,14 @@ type resultTransfer struct {
 
 // openTransfer returns a retained transfer of the results after start, or a new one.
 func (g *Gateway) openTransfer(task ident.TaskID, edge steplog.Edge, start steplog.Position, receiver *Subscription) *resultTransfer {
-	key := transferKey{task, edge, start.Sequence, receiver.WindowBytes, receiver.RangeOptions}
+	key := transferKey{task, edge, start.Sequence, receiver.WindowBytes, receiver.MaxCount, receiver.RangeOptions}
 	t := g.retainedTransfers[key]
 	if t == nil || t.receiver != nil {
 		t = &resultTransfer{gateway: g, key: key, isReusable: !receiver.AcceptsRanges || receiver.MaxWholeBytes > 0}
 		t.expiry = platform.NewAlarm(g.env.Clock, t.close)
-		config := proxy.SubscriptionConfig{Task: task, Edge: edge, After: start, WindowBytes: key.windowBytes, MaxWholeBytes: receiver.MaxWholeBytes, Receive: t.receiveBatch}
+		config := proxy.SubscriptionConfig{
+			Task: task, Edge: edge, After: start, WindowBytes: key.windowBytes, MaxCount: key.maxCount, MaxWholeBytes: receiver.MaxWholeBytes, Receive: t.receiveBatch,
+		}
 		if config.AcceptsRanges = receiver.AcceptsRanges; config.AcceptsRanges && receiver.ResumeSequence == start.Sequence+1 {
 			config.PayloadOffset = int(min(receiver.ResumeOffset, math.MaxInt32))
 		}

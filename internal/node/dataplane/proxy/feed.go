@@ -26,6 +26,8 @@ type feed struct {
 	queuedBytes uint64
 	// sequence is the last message that was queued.
 	sequence uint64
+	// lastSequence, if not 0, is the last message that the subscriber needs.
+	lastSequence uint64
 	// trimmedSequence, if not 0, is the end of a gap that precedes queue.
 	trimmedSequence uint64
 
@@ -45,6 +47,11 @@ func newFeed(outbox *Outbox, edge *outgoingEdge, after steplog.Position, onRead 
 }
 
 func (f *feed) hasMore() bool { return len(f.queue) > 0 || f.sequence < f.edge.end.Sequence }
+
+// endsWith reports whether the subscriber needs no message after sequence.
+func (f *feed) endsWith(sequence uint64) bool {
+	return f.lastSequence != 0 && sequence >= f.lastSequence
+}
 
 // offerMessage queues a message that has just committed, if it is the next one and credit is left for it.
 func (f *feed) offerMessage(message steplog.Message, credit uint64) {
@@ -147,7 +154,7 @@ func (f *feed) addEntries(entries []replog.Entry) error {
 	}
 	f.isVerified = true
 	for _, entry := range entries {
-		if entry.Index > f.outbox.log.CommitIndex() || entry.Index < f.nextIndex {
+		if entry.Index > f.outbox.log.CommitIndex() || entry.Index < f.nextIndex || f.endsWith(f.sequence) {
 			break
 		}
 		f.nextIndex = entry.Index + 1

@@ -76,6 +76,7 @@ func newSession(outbox *Outbox, subscriber ident.Member, subscribe *proxypb.Subs
 		resumeOffset: subscribe.PayloadOffset,
 	}
 	s.feed = newFeed(outbox, s.edge, steplog.DecodePosition(subscribe.After), func() { outbox.scheduleSession(s) })
+	s.feed.lastSequence = subscribe.LastSequence
 	s.probeAlarm = platform.NewAlarm(outbox.proxy.env.Clock, s.probeSubscriber)
 	return s
 }
@@ -92,7 +93,7 @@ func (s *session) getFlow() ident.Flow {
 }
 
 func (s *session) getCredit() uint64 {
-	if s.isSuspended {
+	if s.isSuspended || s.feed.endsWith(s.feed.sequence-uint64(len(s.feed.queue))) {
 		return 0
 	}
 	return s.creditLimit - min(s.creditLimit, s.sentBytes)

@@ -42,6 +42,8 @@ type SubscriptionConfig struct {
 	After steplog.Position
 	// WindowBytes bounds the messages that are in transit or unconsumed. One message may exceed it.
 	WindowBytes int
+	// MaxCount, if not 0, is the number of messages that the subscriber needs. More may arrive before protocol version 4.
+	MaxCount int
 	// ConsumerEpoch is the epoch of the consuming task, if this node owns it.
 	ConsumerEpoch uint64
 	// Released is the position up to which the consuming task never needs a message again.
@@ -172,6 +174,9 @@ func (s *Subscription) sendSubscribe() {
 		PayloadIndex:  s.payloadIndex,
 		PayloadOffset: uint64(s.assembler.payloadOffset),
 		Progress:      s.buildProgress(),
+	}
+	if s.config.MaxCount > 0 && s.proxy.config.Control.State().HasProtocol4() {
+		subscribe.LastSequence = s.config.After.Sequence + uint64(s.config.MaxCount)
 	}
 	envelope := &proxypb.Envelope{Body: &proxypb.Envelope_Subscribe{Subscribe: subscribe}}
 	s.proxy.SendToOwner(s.config.Task, s.location, platform.ClassUrgent, envelope)

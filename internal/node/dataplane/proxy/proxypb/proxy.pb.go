@@ -337,6 +337,8 @@ type Subscribe struct {
 	Progress     *Progress `protobuf:"bytes,4,opt,name=progress,proto3" json:"progress,omitempty"`
 	// From protocol version 4: the subscriber has this many bytes of the next message. The owner may send them again.
 	PayloadOffset uint64 `protobuf:"varint,5,opt,name=payload_offset,json=payloadOffset,proto3" json:"payload_offset,omitempty"`
+	// From protocol version 4, and if not 0: the subscriber needs no later message, whatever its credit.
+	LastSequence  uint64 `protobuf:"varint,6,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,6 +404,13 @@ func (x *Subscribe) GetProgress() *Progress {
 func (x *Subscribe) GetPayloadOffset() uint64 {
 	if x != nil {
 		return x.PayloadOffset
+	}
+	return 0
+}
+
+func (x *Subscribe) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
 	}
 	return 0
 }
@@ -2187,13 +2196,14 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\arequest\x18\b \x01(\v2\x18.furrow.proxy.v1.RequestH\x00R\arequest\x12.\n" +
 	"\x05reply\x18\t \x01(\v2\x16.furrow.proxy.v1.ReplyH\x00R\x05reply\x121\n" +
 	"\x06lookup\x18\x0f \x01(\v2\x17.furrow.proxy.v1.LookupH\x00R\x06lookupB\x06\n" +
-	"\x04body\"\xd5\x01\n" +
+	"\x04body\"\xfa\x01\n" +
 	"\tSubscribe\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\rR\x04edge\x121\n" +
 	"\x05after\x18\x02 \x01(\v2\x1b.furrow.steplog.v1.PositionR\x05after\x12#\n" +
 	"\rpayload_index\x18\x03 \x01(\x04R\fpayloadIndex\x125\n" +
 	"\bprogress\x18\x04 \x01(\v2\x19.furrow.proxy.v1.ProgressR\bprogress\x12%\n" +
-	"\x0epayload_offset\x18\x05 \x01(\x04R\rpayloadOffset\"\xe3\x02\n" +
+	"\x0epayload_offset\x18\x05 \x01(\x04R\rpayloadOffset\x12#\n" +
+	"\rlast_sequence\x18\x06 \x01(\x04R\flastSequence\"\xe3\x02\n" +
 	"\bProgress\x12\"\n" +
 	"\fsubscription\x18\x01 \x01(\x06R\fsubscription\x12\x1e\n" +
 	"\n" +

@@ -258,6 +258,11 @@ func (m *Subscribe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastSequence))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.PayloadOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PayloadOffset))
 		i--
@@ -2181,6 +2186,9 @@ func (m *Subscribe) SizeVT() (n int) {
 	if m.PayloadOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PayloadOffset))
 	}
+	if m.LastSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastSequence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3501,6 +3509,25 @@ func (m *Subscribe) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PayloadOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastSequence", wireType)
+			}
+			m.LastSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
