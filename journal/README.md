@@ -6,6 +6,7 @@ bug, named by its id where it has one. [Open leads](open-leads.md) are suspicion
 ## Scarce radios and CPUs
 
 - [Draining a backlog on full links](decisions/backlog-drain.md)
+- [Fewer bytes on saturated links](decisions/saturated-links.md)
 - [Clients on narrow, fading and reordering radios](decisions/client-scarcity.md)
 - [The control plane on scarce CPUs and stalling disks](decisions/control-plane-scarcity.md)
 - [A fleet that is short of CPU](decisions/cpu-overload.md)

@@ -59,6 +59,7 @@
 - Matching the records of threads can take quadratic time.
 - The new owner of a window or a join lists all waiting entries before its first step. Its failover time with millions of them was not measured.
 - Watermarks count in a task's backlog, and a stage with `checkpoint: every_step` before a window may take a snapshot for each.
+- If an owner fails while a planned move is being prepared, the move's target takes over without the log, in 2.2 to 2.5 s, although the displaced standby is [ready](decisions/saturated-links.md#the-cost-in-failover-time).
 
 ## Security
 
