@@ -208,3 +208,19 @@ An independent model tester compared `TestDroneSurveyGivesTheSameRowsUnderFaults
 | Rows | Stricter: also their times and positions equal an offline computation. |
 | Maps | Stricter: each of 12 equals one that the database computes, and none may repeat. Before, only the last was compared, and its plots counted. |
 | A drone that leaves the range during its upload | **Lost**: the third round now waits for that upload. `742b2d495` restores the fault in the fourth round, and the test passed. |
+
+## Final snapshots, acks and large messages, after `d988ee97`
+
+An independent model tester judged these. The verdicts are by reading unless they give a result.
+
+| Test | Verdict | Now |
+| --- | --- | --- |
+| The checker's P1 for a source with final snapshots | **Weaker.** No fsync of the snapshot was checked, a step without outputs needed no copy, and one message in 256 was checked instead of one in 16. With a planted acknowledgement before the snapshot's commit, `smoke` reported no missing copy, only the loss after its power cut. | The exemption is deleted. The workload's snapshot carries the markers of the sampled messages that it may replace, which adds 2 bytes for each message on average. The defect is in the catalog, and is reported at the acknowledgement. |
+| The checker's P3 for such a source, and `d74202d64` | Justified: several snapshots can be in flight, and a checkpoint can follow its committed step. A recovery from before a final snapshot whose step is fixed must run that step anew, which is reported under P1. | Unchanged. |
+| `runGrayFault` | **Weaker.** It would have passed if no starved node were ever degraded. | Restored. It passes on seed offsets 0 to 7, except 6. |
+| `TestNodeWithAFullLinkKeepsFewerRoles` | Justified: the added state restores the load that the test was written for. | It fails on one of offsets 0 to 7, as on `d988ee97`. |
+| `TestAcksWaitLongerOnALongTimeScale` | Stricter: half as many acks. | |
+| `TestLostReplyIsRepeatedAtTheProbeOfItsRequest` | Justified, with the same tolerance. It records a real cost: a lost reply in light traffic takes 120 ms instead of 70, unless an urgent message preceded it. | |
+| The simulator's `containsAnyMarker` | As strict: it joins only adjacent fragments of one disk. It takes a message's output for the message, so it shows nothing about a final snapshot in another record. | |
+| The three tests of backlog shares in `replog` | Justified: exact values of the new rule. No owner can report a load above `MaxLoad`. | |
+| `TestLargeMessagesOnEqualNarrowLinksDegradeNoNode` | Stricter: no expected failure, and no added time. | |

@@ -4,6 +4,13 @@ const largeMessageTrials = "TestLargeMessagesUnderRandomFaults"
 
 var largeMessageCatalog = []defect{
 	{
+		name:     "P2 send a fetched range at a later offset",
+		file:     "internal/node/dataplane/proxy/large_delivery.go",
+		original: " || s.payloadOffset != offset:",
+		mutated:  " || offset < 0:",
+		check:    check{"internal/node/dataplane/proxy", "TestRangeThatReferencesOvertookIsDiscarded", "the received payload differs"},
+	},
+	{
 		name:     "P2 refer to an input prefix that precedes a checkpoint",
 		file:     "internal/node/dataplane/steplog/input_prefix.go",
 		original: "if content.Checkpoint != nil {",
