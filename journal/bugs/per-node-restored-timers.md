@@ -15,8 +15,10 @@
 - **Fix:** it is passed on, until the operator releases a spool with marked outputs. That is also how the hold of a repeating producer ends.
 - **Rejected:** ending it after as many outputs as the collector has beyond the disk. That count includes the outputs of all messages, so a timer of one minute could be held for years.
   Ending it after the time that the lost history can have lasted, which needs a trusted clock.
-- **Cost:** the mark is one index of the log, so it also covers the timers that new messages set meanwhile.
-- **Test:** `TestOutputsOfARestoredPeriodicTimerAreHeldUntilARelease`.
+- **A second bug,** found by an independent model tester: the mark was one index of the log, so it also covered the timers that new messages set meanwhile. The operator rightly
+  released such an output, which ended the hold of a periodic timer that was still repeating: 2, 4, 6, the new output, and 6 again. The task now stores the index of each record that passes the mark on.
+- **What remains:** after 16,384 such records without a release, one index replaces them, and again covers the timers that are pending then. A later per-node stage also has only one index.
+- **Tests:** `TestOutputsOfARestoredPeriodicTimerAreHeldUntilARelease`, `TestTimerOfNewInputIsNotHeldWithARestoredPeriodicTimer`.
 
 ## Old state has no fix
 

@@ -14,8 +14,8 @@ import (
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
-func TestOutputsOfARestoredPeriodicTimerAreHeldUntilARelease(t *testing.T) {
-	t.Parallel()
+// startSurveyWithRestoredTimer returns a survey that has uploaded 2, 4 and 6, and whose drone continues after 2.
+func startSurveyWithRestoredTimer(t *testing.T) *survey {
 	s := startSurvey(t, strings.Replace(detectStage, "inputs: [frames], "+onDrone+", handler: detect", onDrone+", handler: tick", 1)+archiveStage, 0)
 	s.capture(1, 0)
 	s.requireResults(s.consumer, "2")
@@ -26,6 +26,12 @@ func TestOutputsOfARestoredPeriodicTimerAreHeldUntilARelease(t *testing.T) {
 	s.drone.Start()
 	s.waitUntil("both losses are reported", func() bool { return len(s.listSpools(spool.StateLoss)) == 2 })
 	s.discardReports()
+	return s
+}
+
+func TestOutputsOfARestoredPeriodicTimerAreHeldUntilARelease(t *testing.T) {
+	t.Parallel()
+	s := startSurveyWithRestoredTimer(t)
 	s.World.RunFor(12 * time.Second)
 	s.reboot()
 	s.waitUntil("the outputs 4 and 6 are held", func() bool { return s.countHeldMessages() == 2 || len(s.consumer.Results) > 3 })
@@ -37,6 +43,23 @@ func TestOutputsOfARestoredPeriodicTimerAreHeldUntilARelease(t *testing.T) {
 	require.NoError(t, s.runCommand(s.Node("n9").Spool.Release, s.listSpools(spool.StateHeld)[0]))
 	s.requireResults(s.consumer, "2", "4", "6", "8", "10", "12")
 	require.Empty(t, s.listSpools(spool.StateHeld))
+}
+
+// If that output were held, its release would end the hold of the periodic timer, which is still repeating.
+func TestTimerOfNewInputIsNotHeldWithARestoredPeriodicTimer(t *testing.T) {
+	t.Parallel()
+	s := startSurveyWithRestoredTimer(t)
+	s.waitUntil("the output 4 is held", func() bool { return s.countHeldMessages() == 1 })
+	require.NoError(t, s.runCommand(s.Node("n9").Spool.Discard, s.listSpools(spool.StateHeld)[0]))
+	s.World.RunFor(7 * time.Second)
+	s.capture(1, 0)
+	s.World.RunFor(7 * time.Second)
+	for _, held := range s.listSpools(spool.StateHeld) {
+		require.NoError(t, s.runCommand(s.Node("n9").Spool.Release, held))
+	}
+	s.World.RunFor(12 * time.Second)
+	require.Equal(t, []string{"2", "4", "6", "delayed"}, s.consumer.ListPayloads())
+	require.EqualValues(t, 1, s.countHeldMessages())
 }
 
 func (s *survey) countHeldMessages() (count uint64) {

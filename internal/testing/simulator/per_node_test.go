@@ -54,8 +54,15 @@ func newSurveyHandlers() task.Registry {
 			}
 			return nil
 		}),
-		// tick expires every 10 s, and emits the number of every second expiry.
+		// tick expires every 10 s, and emits the number of every second expiry. The second frame emits "delayed" after 5 s instead.
 		"tick": task.Stateless(func(ctx task.Context, message task.Message) error {
+			if string(message.Payload) == "2" {
+				ctx.SetTimer("delayed", 5*time.Second)
+				return nil
+			} else if message.Timer == "delayed" {
+				ctx.Emit("key", []byte(message.Timer))
+				return nil
+			}
 			number, _ := strconv.Atoi(message.Timer) // A message is number 0.
 			if ctx.SetTimer(fmt.Sprint(number+1), 10*time.Second); number > 0 && number%2 == 0 {
 				ctx.Emit("key", []byte(message.Timer))

@@ -53,7 +53,7 @@ func (o *outputs) addRecord(record steplog.Record) {
 	o.clock = max(o.clock, time.Duration(record.GetClockMs())*time.Millisecond)
 	emitted, position := record.GetStep().GetOutputs(), record.Index<<outputIndexBits
 	addStep := func(step *steplogpb.Step, outputCount int) {
-		isUncertain := o.classifyStep(step, record.LastIndex)
+		isUncertain := o.classifyStep(step, record.Index)
 		for _, output := range emitted[:outputCount] {
 			o.routeOutput(output, position, isUncertain)
 			position++
@@ -68,13 +68,13 @@ func (o *outputs) addRecord(record steplog.Record) {
 	addStep(record.GetStep(), len(emitted))
 }
 
-// classifyStep reports whether step, which ends at logIndex, derives from an uncertain timer. The timers that such a step
+// classifyStep reports whether step, whose record starts at logIndex, derives from an uncertain timer. The timers that such a step
 // sets are uncertain too.
 func (o *outputs) classifyStep(step *steplogpb.Step, logIndex uint64) (isUncertain bool) {
 	if timer := step.GetTimer(); timer != nil {
 		isUncertain = o.storage.isTimerUncertain(timer.Index)
 		if isUncertain && len(step.TimerChanges) > 0 {
-			o.storage.setInheritedIndex(max(o.storage.inheritedIndex, logIndex))
+			o.storage.addInheritingIndex(logIndex)
 		}
 		return isUncertain
 	}

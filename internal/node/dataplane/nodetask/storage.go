@@ -27,6 +27,8 @@ const (
 	inheritedRecord
 	// reportRecord is 1 while a report says that a forced recovery has undone the stage.
 	reportRecord
+	// firstInheritingRecord plus each of storage.inheritingIndexes has a record, whose value is unused.
+	firstInheritingRecord = 1 << 8
 )
 
 const (
@@ -39,36 +41,18 @@ type storage struct {
 	store platform.Store
 	task  ident.TaskID
 	logID uint64
-	// The timers that were set up to uncertainIndex of the log may have expired before a loss too. So may those that
-	// their steps set, the last of which is at inheritedIndex. An operator's release resets that index.
+	// The timers that were set up to uncertainIndex of the log may have expired before a loss too. So may those that their
+	// steps set, which are at the sorted inheritingIndexes, or up to inheritedIndex. An operator's release resets these two.
 	uncertainIndex, inheritedIndex uint64
-}
-
-func (s *storage) setUncertainIndex(index uint64) {
-	if index != s.uncertainIndex {
-		s.uncertainIndex = index
-		s.writeNumber(progressStream, uncertainRecord, index)
-	}
-}
-
-func (s *storage) setInheritedIndex(index uint64) {
-	if index != s.inheritedIndex {
-		s.inheritedIndex = index
-		s.writeNumber(progressStream, inheritedRecord, index)
-	}
-}
-
-func (s *storage) isTimerUncertain(timerIndex uint64) bool {
-	lastIndex := max(s.uncertainIndex, s.inheritedIndex)
-	return lastIndex != 0 && timerIndex <= lastIndex
+	inheritingIndexes              []uint64
 }
 
 func loadStorages(store platform.Store) map[ident.TaskID]*storage {
 	loaded := map[ident.TaskID]*storage{}
 	for _, stream := range store.ListStreams(platform.SpaceNodeTask) {
 		stored := &storage{store: store, task: ident.TaskID(stream.ID[0]), logID: stream.ID[1]}
-		loaded[stored.task], stored.uncertainIndex = stored, stored.readNumber(progressStream, uncertainRecord)
-		stored.inheritedIndex = stored.readNumber(progressStream, inheritedRecord)
+		stored.loadUncertainTimers()
+		loaded[stored.task] = stored
 	}
 	return loaded
 }

@@ -143,7 +143,7 @@ func (t *task) markUncertainTimers() {
 // trustInheritedTimers ends the hold of a periodic timer, which would otherwise pass its uncertainty on without end.
 func (t *task) trustInheritedTimers() {
 	if stored := t.node.storages[t.id]; stored != nil {
-		stored.setInheritedIndex(0)
+		stored.replaceInheritingIndexes(0)
 	}
 }
 
@@ -189,6 +189,10 @@ func (t *task) handleDamage(stream platform.Stream, index uint64) {
 		t.getStorage().writeNumber(progressStream, index, t.getStorage().uncertainIndex)
 	case stream.ID[2] == progressStream && index == inheritedRecord:
 		t.getStorage().writeNumber(progressStream, index, t.getStorage().inheritedIndex)
+	case stream.ID[2] == progressStream && index >= firstInheritingRecord:
+		if t.getStorage().isTimerUncertain(index - firstInheritingRecord) {
+			t.getStorage().writeNumber(progressStream, index, 0)
+		}
 	case t.run == nil || t.run.parts == nil:
 	case stream.ID[2] == progressStream:
 		t.run.outputs.writeProgress()
