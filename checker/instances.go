@@ -136,7 +136,7 @@ func (t *instanceTable) observeSnapshot(node string, event *Snapshotted, fixedSt
 	current, task := t.getInstance(node, event.Instance), &t.tasks[event.Task]
 	// A final snapshot follows new steps, and waits for no earlier checkpoint. That one may have its own record after its step.
 	hasCommitted := func(step uint64) bool {
-		return !t.topology.hasFinalSnapshots(event.Task) || step < fixedStep || step == fixedStep && step == event.Step
+		return !t.topology.hasFinalSnapshots(event.Task) || step < fixedStep || step == fixedStep && event.Step <= step
 	}
 	for len(current.startedSteps) > 0 && hasCommitted(current.startedSteps[0]) {
 		task.checkpointStep, current.startedSteps = max(task.checkpointStep, current.startedSteps[0]), current.startedSteps[1:]
