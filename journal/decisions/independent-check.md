@@ -383,3 +383,20 @@ An independent model tester read this code, and used it through the CLI, Python 
 - Expiry and range reads across a rescale. In the simulator: a source that is rescaled during an absence, a pause of a minute, and a window with a backlog of three minutes.
 
 Connectors and batch functions were only read, apart from the drone survey's test. No dead letter was published again.
+
+# Producer tokens, large payloads in Python, and failover
+
+An independent model tester checked these changes after `d988ee97`. The host was busy, so no time is reported.
+
+| Subject | Method | Result |
+| --- | --- | --- |
+| Names bound to tokens | Real nodes. A token was replaced and revoked while a spool held its messages out of range, across a rescale, failovers, restarts and a rolling upgrade from `bbb3013`. | Each accepted message arrived once, and each refusal named both tokens. An upgraded node's spool binds names before protocol 4. An admin's run binds a free name even without a message. |
+| Roles | Every unary procedure with three roles and three invalid tokens, and `ReadPayload` with a foreign and a revoked one. | As the manual says. |
+| Python, 20 to 100 MiB | In mid-payload, up and down: SIGKILL and SIGSTOP of the gateway and the owner, a restart of the fleet, a rescale. Also a spool's restart, and a changed, truncated or deleted file. | Each payload was intact, once and in order. After a changed file the producer cannot continue, but its error advised a `flush`; it now says what to do. |
+| WAL files | 146 deletions on all of three nodes in 25 s under load, then SIGKILL. | All 971 messages, in order. |
+| Artifacts | A task changed a shared file's mode and wrote to it, as root and as another user. | The other pipeline was unaffected. |
+| Restored timers | Reading, then the simulator. | **A duplicate,** [now fixed](../bugs/per-node-restored-timers.md#timers-that-a-restored-timer-sets). Old state is an inherent limit. |
+| Restart of a fleet | Nine real nodes, killed six times under load. Up to two stayed absent. | All tasks resumed, and all 11,068 messages arrived once, in the order of their keys. |
+| Failover | Reading; 30 to 280 new seeds of each of the simulator's trials, 150 of `replog`'s two, seven generated scenarios, and the 12 planted defects of takeovers. | No broken promise. The testbed [could omit a sample](changed-tests.md#failover-meshes-and-the-fixes-of-losses-after-d988ee97). |
+
+Only read: the replacement of slow voters, the relay's candidates, the decoding of snapshots, the client's shared probe, WRONG-36, and per-node state after a forced recovery.
