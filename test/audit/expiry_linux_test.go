@@ -83,6 +83,17 @@ func TestPromisesHoldWithLargeMessagesPrioritiesAndExpiry(t *testing.T) {
 	})
 }
 
+// pausePipelines makes messages expire at each stage with a ttl. A fault may not, because time in the network adds no age.
+func (i *injector) pausePipelines(recorders []*expiryRecorder) {
+	for _, recorder := range recorders {
+		require.NoError(i.t, i.admin.PausePipeline(i.t.Context(), recorder.spec.GetName()))
+	}
+	time.Sleep(expiryTTL + time.Second)
+	for _, recorder := range recorders {
+		require.NoError(i.t, i.admin.ResumePipeline(i.t.Context(), recorder.spec.GetName()))
+	}
+}
+
 // disconnectHost lasts longer than the ttl.
 func (i *injector) disconnectHost(host string) {
 	i.runIP(switchHost, "link set dev %s nomaster", host)
@@ -117,9 +128,10 @@ func (i *injector) recordExpiry(recorders []*expiryRecorder, whileLoaded func())
 			})
 		}
 	}
+	time.Sleep(time.Second)
+	i.pausePipelines(recorders)
 	random := rand.New(rand.NewPCG(i.random.Uint64(), 0))
 	writers.Go(func() { i.changePriorities(loading, recorders, random) })
-	time.Sleep(time.Second)
 	whileLoaded()
 	stopLoad()
 	defer time.AfterFunc(waitTimeout, stopRun).Stop()
