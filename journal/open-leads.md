@@ -68,6 +68,8 @@
 
 ## Tests
 
+- No checksum covers a large payload between two tasks, or up to a consumer. So a defect in the offsets of its ranges is silent, as [this one](bugs/overtaken-range-of-a-large-payload.md) was, which the simulator's trials missed.
+- By reading, the checker can report P3 for a correct history: a replaced source keeps taking final snapshots, and its successor fixes the same step numbers without a checkpoint.
 - `TestLargeMessagesUnderRandomFaults` requires a fault at a delivered range, of which 150 seeds had 12. About one in ten sets of 30 seeds has none, so an unrelated change can fail it.
 - `TestRandomLossAndFadesDoNotLimitTheRate` passes with its seed, but with only 18 of 40 seeds on `d988ee97`. On the degraded radio, loss and fades do often give a path a rate limit.
 - `TestRandomWorkloadsDrainFullDisks` fails on seed 36 of 60; CI runs six. Keyed state must grow there while other pipelines hold the headroom,

@@ -400,3 +400,33 @@ An independent model tester checked these changes after `d988ee97`. The host was
 | Failover | Reading; 30 to 280 new seeds of each of the simulator's trials, 150 of `replog`'s two, seven generated scenarios, and the 12 planted defects of takeovers. | No broken promise. The testbed [could omit a sample](changed-tests.md#failover-meshes-and-the-fixes-of-losses-after-d988ee97). |
 
 Only read: the replacement of slow voters, the relay's candidates, the decoding of snapshots, the client's shared probe, WRONG-36, and per-node state after a forced recovery.
+
+# Large messages, priorities and expiry together
+
+An independent model tester wrote `TestPromisesHoldWithLargeMessagesPrioritiesAndExpiry` in `test/audit`. Five nodes and the clients have their own network namespaces, on links of 100 Mbit/s.
+Three pipelines each have two producers, a spool, payloads of up to 17 MiB, and a stage with a `ttl` of 2 s beside one without. Two of the sources have that `ttl` too, and two are stateful.
+An update sets a random priority about every second. CI runs four faults. With `FURROW_AUDIT_SEEDS=1` there are 17: kills, pauses, disconnections, and wiped, damaged and rolled back disks. The spool's disk stays intact.
+
+Each result must have its published bytes, arrive once and in order, and continue its key's count. The messages that end at a task must equal its expired count. Each of them must have been at least 2 s old
+at its acknowledgement, and when the next message of its path became a result. Nothing checks that an old message is skipped, because an age is a lower bound.
+
+| Code | Seeds | Messages | Large results | Violations |
+| --- | --- | --- | --- | --- |
+| Before `86d407b49`; each fault twice, also moves | 2, 3, 4 | 105,869 | 311 | One [changed payload](../bugs/overtaken-range-of-a-large-payload.md), on seed 3 |
+| After it | 3, 5, 7, 8 | 118,501 | 371 | None |
+| After it; more large messages, and only the faults that had reproduced the bug | 11 | 26,527 | 125 | None. The runs of this build discarded 15 overtaken ranges. |
+
+Seed 2 also missed the audit's minimum of accepted moves, so this test now has no moves; a move waits for a large message. An early run of seed 5 ended with an error of the test.
+
+**Wrong answer, by reading.** An export under load could have the timers from before the steps of a final snapshot, beside the state from after them. It then lacked timers, or had canceled ones.
+It is fixed (`TestExportHasTheTimersThatTheStepsOfAFinalSnapshotSet`).
+
+**Without a finding.**
+
+- Final snapshots with timers, failing messages, nondeterministic payloads, updates, states on both sides of the hot standby's threshold, and protocol 3: 40 seeds of
+  `TestFinalSnapshotsKeepTimersAndFailuresAcrossUpdatesAndFailovers`, with about 2,300 such snapshots. Rescales and subprocess tasks were not run with them.
+- By reading only: a change of priority moves a flow to another lane, which reorders it once; logs and deliveries are safe under reordering. Each priority keeps its share in the scheduler and the inbox.
+  A lazy ack only delays a retransmission. A follower delivers only the index and epoch that the owner names, and the owner names only committed messages.
+- The rolling upgrade passed, in one run.
+
+The [changed tests](changed-tests.md#final-snapshots-acks-and-large-messages-after-d988ee97) have their own verdicts.
