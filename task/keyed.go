@@ -29,7 +29,7 @@ type Entries interface {
 	// continues, and may yield an entry that the loop has added.
 	Range(start, end string) iter.Seq2[string, []byte]
 	// SetExpiry deletes an entry after delay, as a timer would. The expiry lasts while the entry changes, until it is set
-	// again or canceled, or a step leaves the entry deleted.
+	// again or canceled, or a step ends without the entry.
 	SetExpiry(name string, delay time.Duration)
 	// CancelExpiry keeps an entry without a limit.
 	CancelExpiry(name string)

@@ -144,7 +144,10 @@ func (d *Driver) runStep(message task.Message, outputs []Output) ([]Output, erro
 			outputs = append(outputs, executor.InheritMetadata(output, message))
 		}
 		d.entries.ApplyWrites(message.Key, result.Writes...)
-		result.CancelExpiries(func(string) bool { return true })
+		result.CancelExpiries(func(name string) bool {
+			values, err := d.entries.ReadValues([]executor.EntryID{{Key: message.Key, Name: name}})
+			return err == nil && values[0] != nil
+		}, func(string) bool { return true })
 		for _, timer := range result.Timers {
 			id := timerID{name: timer.Name}
 			if d.isKeyed {

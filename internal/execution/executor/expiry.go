@@ -17,19 +17,19 @@ func FindExpiryResult(timer string) (result Result, found bool) {
 	return result, found
 }
 
-// CancelExpiries lets r cancel the expiry of each entry that it deletes. mayBeSet reports whether an earlier step has set a timer.
-func (r *Result) CancelExpiries(mayBeSet func(timer string) bool) {
-	changedNames := map[string]bool{}
+// CancelExpiries keeps an expiry from outlasting r without its entry. hasEntry reports whether an entry exists after r, and
+// mayBeSet whether an earlier step has set a timer.
+func (r *Result) CancelExpiries(hasEntry, mayBeSet func(name string) bool) {
+	for index, change := range r.Timers {
+		if name, isExpiry := strings.CutPrefix(change.Name, ident.ExpiryTimerPrefix); isExpiry && !change.IsCanceled && !hasEntry(name) {
+			r.Timers[index] = TimerChange{Name: change.Name, IsCanceled: true}
+		}
+	}
 	for _, write := range r.Writes {
 		if write.Value != nil {
 			continue
 		}
-		if len(changedNames) == 0 {
-			for _, change := range r.Timers {
-				changedNames[change.Name] = true
-			}
-		}
-		if timer := ident.ExpiryTimerPrefix + write.Name; changedNames[timer] || mayBeSet(timer) {
+		if timer := ident.ExpiryTimerPrefix + write.Name; mayBeSet(timer) {
 			r.Timers = append(r.Timers, TimerChange{Name: timer, IsCanceled: true})
 		}
 	}

@@ -2,6 +2,7 @@ package simulator_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -26,6 +27,8 @@ func runEntryCommand(ctx task.Context, entries task.Entries, message task.Messag
 		fallthrough
 	case "put":
 		entries.Put(words[1], []byte(words[0]))
+	case "expire":
+		entries.SetExpiry(words[1], 20*time.Second)
 	case "lasting":
 		entries.CancelExpiry(words[1])
 	case "delete":
@@ -74,6 +77,42 @@ func TestRangesAndExpiriesSurviveAFailoverAndARescale(t *testing.T) {
 	s.World.RunFor(30 * time.Second)
 	s.producer.Publish("key", []byte("list a d"))
 	s.requirePayloads(append(entryResults[:4:4], entryResults[3], resultAfterExpiry)...)
+}
+
+func TestExpiryOfAMissingEntryHasNoEffect(t *testing.T) {
+	t.Parallel()
+	commands := []string{"expire a", "put a", "put b", "expire b", "put c", "delete c", "expire c", "put c"}
+	const expected = "2 [put put] [put]"
+	for name, interval := range map[string]time.Duration{"one batch": 0, "separate batches": time.Second} {
+		t.Run(name, func(t *testing.T) {
+			cluster, err := simulator.StartCluster(simulator.Options{Seed: 1, NodeCount: 3, Handlers: task.Registry{"entries": task.KeyedEntries(runEntryCommand)}})
+			require.NoError(t, err)
+			pipeline, err := cluster.Submit("name: survey\nstages:\n- {name: store, handler: entries}\n")
+			require.NoError(t, err)
+			s := &survey{&camera{chain: &chain{Cluster: cluster, t: t, pipeline: pipeline}}}
+			s.producer, s.consumer = s.NewProducer(s.getTaskID(0), "producer"), s.readStage(0, gateway.OutputResults)
+			for _, command := range append(slices.Repeat([]string{"lasting z"}, 100), commands...) { // Batches start small.
+				s.producer.Publish("key", []byte(command))
+				s.World.RunFor(interval)
+			}
+			s.World.RunFor(30 * time.Second)
+			s.producer.Publish("key", []byte("list a d"))
+			s.requirePayloads(expected)
+		})
+	}
+	t.Run("driver", func(t *testing.T) {
+		driver, err := tasktest.Start(task.KeyedEntries(runEntryCommand), task.Config{})
+		require.NoError(t, err)
+		for _, command := range commands {
+			_, err = driver.Process(task.Message{Payload: []byte(command)})
+			require.NoError(t, err)
+		}
+		_, err = driver.AdvanceTime(30 * time.Second)
+		require.NoError(t, err)
+		outputs, err := driver.Process(task.Message{Payload: []byte("list a d")})
+		require.NoError(t, err)
+		require.Equal(t, expected, string(outputs[0].Payload))
+	})
 }
 
 func TestDriverAgreesOnRangesAndExpiries(t *testing.T) {

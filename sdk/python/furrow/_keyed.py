@@ -138,7 +138,7 @@ class KeyedState(MutableMapping[str, Any], Generic[Value]):
     def set_expiry(self, delay_seconds: float, name: str = VALUE_NAME) -> None:
         """Delete the named entry, or by default the value, after delay_seconds, as a timer would.
 
-        The expiry lasts while the entry changes, until it is set again or canceled, or a step leaves the entry deleted.
+        The expiry lasts while the entry changes, until it is set again or canceled, or a step ends without the entry.
         """
         self._get_objects()
         self._delays_ns[EXPIRY_TIMER_PREFIX + name] = max(0, round(delay_seconds * 1e9))

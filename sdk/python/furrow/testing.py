@@ -142,7 +142,13 @@ class Driver:
             self._logged_steps.append((step._replace(is_replay=True, records=effects.records), effects))
         key = message.key if self._instance.is_keyed else ""
         self._entries.setdefault(key, {}).update(effects.writes)
-        canceled = {EXPIRY_TIMER_PREFIX + name: None for name, value in effects.writes.items() if value is None}
+        expiring = [
+            name.removeprefix(EXPIRY_TIMER_PREFIX)
+            for name in effects.timer_delays_ns
+            if name.startswith(EXPIRY_TIMER_PREFIX)
+        ]
+        missing = [name for name in (*effects.writes, *expiring) if self._entries[key].get(name) is None]
+        canceled = {EXPIRY_TIMER_PREFIX + name: None for name in missing}
         for name, delay_ns in (effects.timer_delays_ns | canceled).items():
             if delay_ns is None:
                 self._deadlines_ns.pop((key, name), None)

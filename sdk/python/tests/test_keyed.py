@@ -24,9 +24,9 @@ def expire(context, state, message):
     command, name = message.payload.decode().split()
     if command == "delete":
         del state[name]
-    else:
+    elif command != "expire":
         state[name] = command
-    if command == "expiring":
+    if command in ("expiring", "expire"):
         state.set_expiry(10, name)
     elif command == "lasting":
         state.cancel_expiry(name)
@@ -41,6 +41,13 @@ class KeyedStateTest(unittest.TestCase):
         self.assertEqual(list(driver.get_keyed_state("").range("a", "c")), [("a", "changed"), ("b", "lasting")])
         self.assertEqual(driver.advance_time(1), [])
         self.assertEqual(list(driver.get_keyed_state("")), ["b", "c"])
+
+    def test_expiry_of_a_missing_entry_has_no_effect(self):
+        driver = Driver(expire)
+        for command in ["expire a", "changed a", "changed b", "expire b"]:
+            driver.process(command)
+        driver.advance_time(10)
+        self.assertEqual(list(driver.get_keyed_state("")), ["a"])
 
     def test_each_key_has_its_own_entries_and_timers(self):
         driver = Driver(group)

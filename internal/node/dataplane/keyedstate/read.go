@@ -50,6 +50,11 @@ func (d *Directory) Load(clock platform.Clock, log steplog.Reader, startIndex, l
 	}
 }
 
+// MayHaveEntry reports whether an entry exists, or d is damaged.
+func (d *Directory) MayHaveEntry(key, name string) bool {
+	return d.index.getLocation(encodeID(key, name)).recordIndex != 0 || d.IsDamaged()
+}
+
 // ReadValue passes done the value of an entry, or nil if it does not exist. done may run within this call. It
 // does not run if d is damaged. The result is the encoded size of the entry, or 0.
 func (d *Directory) ReadValue(log steplog.Reader, key, name string, done func([]byte, error)) (byteCount int) {

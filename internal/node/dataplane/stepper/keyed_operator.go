@@ -1,6 +1,7 @@
 package stepper
 
 import (
+	"slices"
 	"strings"
 
 	"furrow.example/furrow/internal/execution/executor"
@@ -31,16 +32,23 @@ func (o *keyedOperator) Run(batch []*Step, limit executor.BatchLimit, done func(
 	})
 }
 
-// cancelExpiries also finds those that earlier steps of the same batch have set.
+// cancelExpiries also finds the expiries and the entries that earlier steps of the same batch have written.
 func (o *keyedOperator) cancelExpiries(returned callResults) {
-	state, changed := o.Appender.State(), map[[2]string]bool{}
+	state, changed, existence := o.Appender.State(), map[[2]string]bool{}, map[[2]string]bool{}
+	if !state.HasTimers() && !slices.ContainsFunc(returned.results, func(result executor.Result) bool { return len(result.Timers) > 0 }) {
+		return
+	}
 	for index := range returned.results {
 		key, result := returned.calls[index].Message.Key, &returned.results[index]
-		if state.HasTimers() || len(changed)+len(result.Timers) > 0 {
-			result.CancelExpiries(func(timer string) bool {
-				return changed[[2]string{key, timer}] || state.HasTimer(steplog.EncodeTimerName(key, timer))
-			})
+		for _, write := range result.Writes {
+			existence[[2]string{key, write.Name}] = write.Value != nil
 		}
+		result.CancelExpiries(func(name string) bool {
+			exists, isWritten := existence[[2]string{key, name}]
+			return exists || !isWritten && o.Keyed.MayHaveEntry(key, name)
+		}, func(timer string) bool {
+			return changed[[2]string{key, timer}] || state.HasTimer(steplog.EncodeTimerName(key, timer))
+		})
 		for _, change := range result.Timers {
 			if strings.HasPrefix(change.Name, ident.ExpiryTimerPrefix) {
 				changed[[2]string{key, change.Name}] = true
