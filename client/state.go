@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"math/rand/v2"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,21 +25,22 @@ type StateConfig struct {
 	OnPage func(*furrowv1.StatePage)
 }
 
-// startTransfers returns the first page of a transfer for each partition of the stage.
-func (c *Client) startTransfers(ctx context.Context, config StateConfig) (transfers []*furrowv1.StateTransfer, _ error) {
+// startTransfers returns the stage, and the first page of a transfer for each of its partitions.
+func (c *Client) startTransfers(ctx context.Context, config StateConfig) (stage *furrowv1.StageSpec, transfers []*furrowv1.StateTransfer, _ error) {
 	pipeline, err := c.GetPipeline(ctx, config.Pipeline)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	for partition := range spec.GetStage(pipeline.GetSpec(), config.Stage).GetParallelism() {
+	stage = spec.GetStage(pipeline.GetSpec(), config.Stage)
+	for partition := range stage.GetParallelism() {
 		transfers = append(transfers, &furrowv1.StateTransfer{
 			PipelineId: pipeline.GetId(), Revision: pipeline.GetRevision(), Stage: config.Stage, Partition: partition, Id: rand.Uint64(),
 		})
 	}
 	if len(transfers) == 0 {
-		return nil, errcode.New(errcode.NotFound, "pipeline %q has no stage %.200q", config.Pipeline, config.Stage)
+		return nil, nil, errcode.New(errcode.NotFound, "pipeline %q has no stage %.200q", config.Pipeline, config.Stage)
 	}
-	return transfers, nil
+	return stage, transfers, nil
 }
 
 func (s StateConfig) reportPage(page *furrowv1.StatePage) {
@@ -49,7 +52,7 @@ func (s StateConfig) reportPage(page *furrowv1.StatePage) {
 // ExportState writes the entries, snapshots and timers of a stage to output, as a state file. The pipeline continues. Each
 // partition is consistent in itself, and all are from one moment only if the pipeline is paused or idle.
 func (c *Client) ExportState(ctx context.Context, config StateConfig, output io.Writer) error {
-	transfers, err := c.startTransfers(ctx, config)
+	_, transfers, err := c.startTransfers(ctx, config)
 	if err != nil {
 		return err
 	}
@@ -74,15 +77,16 @@ func (c *Client) ImportState(ctx context.Context, config StateConfig, input io.R
 	if err != nil {
 		return err
 	}
-	transfers, err := c.startTransfers(ctx, config)
+	stage, transfers, err := c.startTransfers(ctx, config)
 	if err != nil {
 		return err
 	}
+	closedTimes := map[string]*furrowv1.StateEntry{}
 	// All partitions start before the first and end after the last page, so that none runs on a part of the file.
 	writeToAll := func(isLast bool) error {
 		pages := map[int]*furrowv1.StatePage{}
 		for partition := range transfers {
-			pages[partition] = &furrowv1.StatePage{IsLast: isLast}
+			pages[partition] = &furrowv1.StatePage{IsLast: isLast, Entries: slices.Collect(maps.Values(closedTimes))}
 		}
 		return c.writePages(ctx, transfers, pages)
 	}
@@ -109,11 +113,25 @@ func (c *Client) ImportState(ctx context.Context, config StateConfig, input io.R
 			}
 		}
 		move := repartition.Move{SourcePartition: int(partition), SourceParallelism: int(reader.Header.GetParallelism()), TargetParallelism: len(transfers)}
+		if stage.GetEventTime() != nil {
+			page.Entries = takeClosedTimes(page.GetEntries(), closedTimes)
+		}
 		if err := c.writePages(ctx, transfers, dividePage(timers.takeTimers(page, move), move)); err != nil {
 			return err
 		}
 		config.reportPage(page)
 	}
+}
+
+// takeClosedTimes moves the closed times among entries to closedTimes, by name, and returns the other entries.
+func takeClosedTimes(entries []*furrowv1.StateEntry, closedTimes map[string]*furrowv1.StateEntry) []*furrowv1.StateEntry {
+	return slices.DeleteFunc(entries, func(entry *furrowv1.StateEntry) bool {
+		_, found := statefile.DecodeClosedTime(entry)
+		if found {
+			closedTimes[string(entry.GetName())] = entry
+		}
+		return found
+	})
 }
 
 // keylessTimers collects the timers without a key for another parallelism. One that may be named after a key follows

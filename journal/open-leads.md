@@ -7,9 +7,6 @@
 - On a starved host, one run of `field_half` on `005bf5f` [reported P1](decisions/fault-scenarios.md#the-last-code) for a step that ran again. Its logs are gone, so it can be neither traced nor refuted. All messages arrived.
   By reading, the checker gives this report for a correct history too: epoch 117 is a claim, a claimant runs steps before it has won, and an owner that outbids it keeps its instance.
   The checker ranks that instance by its first epoch, and so takes the starved claimant for the newest. If the report recurs, look for `ballot raised` in the log of the former owner.
-- By reading, the timers of a source stop holding the watermark once it has been rescaled, because its tasks then have an input. A slower partition's messages may then be late.
-- An expiry that is set for an entry which does not exist deletes one that a later step creates.
-- A state file has no closed time, so after an import a late message can reopen a window that the earlier pipeline has emitted (by reading).
 - A window awaits a silent topic of an MQTT source only for `idle_timeout`, so the messages of a vehicle that publishes through a broker after an absence are late.
 
 ## Hang

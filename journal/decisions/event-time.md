@@ -90,6 +90,10 @@ The drone survey's end-to-end test adds killed owners, a rescale, and a drone th
 ## Failures
 
 - The Python client's results gained a `datetime`, which broke programs that pass `_asdict()` to `json.dumps`. An existing test caught it, but only after the commit (`b127b547`).
+- An independent model tester suspected three wrong answers, and a test showed each:
+  - An expiry of a missing entry deleted a later one. The node now cancels it, as it does for a deleted entry.
+  - The timers of a rescaled source held no watermark, because its tasks have an input. They now count as a further upstream task, from the arrival of the moved timers.
+  - An import reopened emitted windows. Closed times are now exported as entries, so the file's format is unchanged. They are marked as imported in the log, because the task's own closed time would end the wait for its first producers.
 - A task that was blocked by its disk no longer advanced its closed time. So a bulk load that filled the disk within the initial wait for producers stopped for good, however small its windows (`d235dd2c`).
   The random trials had not shown this; reading the conditions of the step loop did.
 - That fix uses only watermarks that the task has consumed. If the disks fill while a vehicle is absent, the next one is behind the backlog, and the task needs more space. Closing early instead would make results depend on the size of a disk.

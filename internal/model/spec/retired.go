@@ -38,6 +38,11 @@ func IsRetired(stage *furrowv1.StageSpec) bool { return isRetiredName(stage.GetN
 // IsEntry reports whether stage is retired, and still receives published messages.
 func IsEntry(stage *furrowv1.StageSpec) bool { return strings.HasSuffix(stage.GetName(), entrySuffix) }
 
+// IsRescaledSource reports whether stage receives published messages through its entry.
+func IsRescaledSource(stage *furrowv1.StageSpec) bool {
+	return slices.Contains(stage.GetInputs(), FormatEntryName(stage))
+}
+
 func isRetiredName(name string) bool { return strings.Contains(name, retiredSeparator) }
 
 // GetDefinition returns the spec of a pipeline's record without its retired stages. It may share memory with recorded.

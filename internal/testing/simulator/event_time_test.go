@@ -48,7 +48,7 @@ func startWindowFixture(t *testing.T, stages string) *windowFixture {
 	handlers := task.Registry{"total": task.Stateless(sumWindow), "size": task.Stateless(func(ctx task.Context, message task.Message) error {
 		ctx.Emit(message.Key, fmt.Append(nil, len(message.Window.Messages)))
 		return nil
-	}), "recorded": newRecordedSource, "filter": task.Stateless(passLabeledMessage)}
+	}), "recorded": newRecordedSource, "replay": task.KeyedEntries(replayRecording), "filter": task.Stateless(passLabeledMessage)}
 	cluster, err := simulator.StartCluster(simulator.Options{Seed: 1, NodeCount: 9, Handlers: handlers})
 	require.NoError(t, err)
 	pipeline, err := cluster.Submit("name: survey\nstages:\n" + stages)

@@ -1,6 +1,7 @@
 package simulator_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"furrow.example/furrow/internal/model/metadata"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
+	"furrow.example/furrow/internal/testing/simulator"
 	"furrow.example/furrow/task"
 )
 
@@ -50,6 +52,47 @@ func TestTimersOfASourceHoldTheWatermark(t *testing.T) {
 	f.World.RunFor(time.Minute)
 	require.Equal(t, slices.Repeat([]string{"20"}, 10), f.consumer.ListPayloads())
 	require.Empty(t, f.deadLetters.Results)
+}
+
+// replayRecording emits 100 seconds of event time from a timer of each key. The payload of its first message is the timer's period.
+func replayRecording(ctx task.Context, entries task.Entries, message task.Message) error {
+	if message.Timer == "" {
+		entries.Put("period", message.Payload)
+	}
+	emitted, _ := entries.Get("emitted")
+	ctx.EmitMessage(task.Output{Key: "key", EventTime: time.Unix(1e9+int64(len(emitted)), 0)})
+	entries.Put("emitted", append(emitted, 0))
+	encoded, _ := entries.Get("period")
+	period, err := time.ParseDuration(string(encoded))
+	if len(emitted) < 99 {
+		ctx.SetTimer("poll", period)
+	}
+	return err
+}
+
+func TestTimersOfARescaledSourceHoldTheWatermark(t *testing.T) {
+	t.Parallel()
+	formatStages := func(parallelism int) string {
+		return fmt.Sprintf("- {name: recorded, handler: replay, parallelism: %d}\n- {name: total, inputs: [recorded], %s", parallelism, countingWindow)
+	}
+	for parallelism := 2; parallelism <= 3; parallelism++ { // Within a task, all timers are one producer.
+		require.NotEqual(t, task.SelectPartition("key", parallelism), task.SelectPartition("fast", parallelism))
+	}
+	f := startWindowFixture(t, formatStages(1))
+	f.getProducer("operator", 0).Publish("key", []byte("2s"))
+	f.getProducer("operator", 0).Publish("fast", []byte("1s"))
+	for parallelism := 2; parallelism <= 3; parallelism++ {
+		f.World.RunFor(time.Second)
+		f.updateStages(formatStages(parallelism))
+		f.World.RunFor(30 * time.Second)
+	}
+	require.NotEmpty(t, f.consumer.Results)
+	owner := f.World.Host(f.getOwner(simulator.ListTasks(f.GetPipeline(f.pipeline.ID), 3)[task.SelectPartition("key", 3)]))
+	owner.Crash()
+	owner.Start()
+	f.World.RunFor(3 * time.Minute)
+	require.Empty(t, f.deadLetters.Results)
+	require.Equal(t, slices.Repeat([]string{"20"}, 10), f.consumer.ListPayloads())
 }
 
 func TestSpoolThatIsNeverEmptyHoldsOnlyItsOwnMessagesBack(t *testing.T) {

@@ -77,7 +77,7 @@ func newRunningTask(owned *ownedTask, history *steplog.History) *runningTask {
 	})
 	t.transfers = statetransfer.NewService(statetransfer.Config{
 		Env: env, Appender: t.appender, Keyed: t.keyed, Pages: t.node.pages, Retention: t.retention, Log: t.log, Code: t.code,
-		SuspendTrim: t.outbox.SuspendTrim, AwaitsMovedState: t.router.AwaitsMovedState,
+		SuspendTrim: t.outbox.SuspendTrim, AwaitsMovedState: t.router.AwaitsMovedState, OnImportedPage: t.steps.Watermarks.LoadClosedTimes,
 	})
 	return t
 }

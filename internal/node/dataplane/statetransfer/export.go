@@ -48,6 +48,7 @@ type stateExport struct {
 	hasRequestedCheckpoint bool
 	// These hold what remains to be read.
 	timers                 []*steplogpb.Timer
+	closedTimes            []*furrowv1.StateEntry
 	nextIndex, lastIndex   uint64
 	firstChunk             []byte
 	snapshot               *steplog.SnapshotReader
@@ -148,6 +149,7 @@ func (e *stateExport) selectState(history *steplog.History, err error) {
 		e.snapshot, e.firstChunk, e.remainingSnapshotBytes = history.NewSnapshotReader(), history.FirstChunk, history.SnapshotBytes
 		e.finishPage(&furrowv1.StatePage{SnapshotBytes: new(history.SnapshotBytes), SnapshotData: e.takeFromFirstChunk()})
 	default:
+		e.closedTimes = e.service.exportClosedTimes(history.State)
 		e.timers, e.nextIndex, e.lastIndex = steplog.SortByDeadline(history.State.ListTimers()), history.State.KeyedStartIndex(), history.LastIndex
 		e.cancelLoad = e.directory.Load(e.service.Env.Clock, e.service.Log, e.nextIndex, e.lastIndex, func(err error) {
 			if err != nil {
@@ -179,7 +181,8 @@ func (e *stateExport) awaitCheckpoint(index uint64) {
 }
 
 func (e *stateExport) readPage() {
-	page := &furrowv1.StatePage{}
+	page := &furrowv1.StatePage{Entries: e.closedTimes}
+	e.closedTimes = nil
 	finishRead := func(err error) {
 		if err != nil {
 			e.close(err)

@@ -137,10 +137,7 @@ func (i *stateImport) appendPage(s *Service, page *furrowv1.StatePage) {
 		step.TimerChanges = append(step.TimerChanges, &steplogpb.TimerChange{Name: name, DelayNanoseconds: steplog.ComputeMovedDelay(delay, i.timerCount)})
 	}
 	s.Appender.State().RenameDuplicateTimers(step.TimerChanges)
-	var writes []*steplogpb.KeyedWrite
-	for _, entry := range page.Entries {
-		writes = append(writes, &steplogpb.KeyedWrite{Key: entry.Key, Name: entry.Name, Value: entry.Value})
-	}
+	writes := s.importEntries(step, page.Entries)
 	record := &steplogpb.Record{Step: step}
 	if i.isComplete = page.IsLast; i.isComplete {
 		record.ImportPhase = steplogpb.ImportPhase_IMPORT_PHASE_COMPLETE
@@ -148,4 +145,5 @@ func (i *stateImport) appendPage(s *Service, page *furrowv1.StatePage) {
 		s.Env.LogEvent("state imported")
 	}
 	s.Keyed.AppendRecord(record, writes)
+	s.OnImportedPage()
 }

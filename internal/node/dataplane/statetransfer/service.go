@@ -47,6 +47,8 @@ type Config struct {
 	SuspendTrim func(isSuspended bool)
 	// AwaitsMovedState reports whether a predecessor of the task has yet to send state.
 	AwaitsMovedState func() bool
+	// OnImportedPage follows the append of each page of an import.
+	OnImportedPage func()
 }
 
 // Service runs the transfers of one task, one in each direction at a time.

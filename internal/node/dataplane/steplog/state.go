@@ -139,7 +139,9 @@ func (s *State) apply(record Record) {
 	if s.codeKind = cmp.Or(record.CodeKind, s.codeKind); record.ImportPhase != steplogpb.ImportPhase_IMPORT_PHASE_UNSPECIFIED {
 		s.codeKind = steplogpb.CodeKind_CODE_KIND_UNSPECIFIED
 	}
-	s.importPhase = cmp.Or(record.ImportPhase, s.importPhase)
+	if s.importPhase = cmp.Or(record.ImportPhase, s.importPhase); record.ImportPhase == steplogpb.ImportPhase_IMPORT_PHASE_STARTED {
+		s.watermarks.removeImported()
+	}
 	s.minRevision = max(s.minRevision, record.MinRevision)
 	s.producers.fences.raiseFences(record.ProducerFences)
 	s.producers.applyTokens(record.Record)

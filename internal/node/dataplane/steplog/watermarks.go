@@ -37,6 +37,11 @@ func (t *watermarkTable) apply(changes *steplogpb.Watermarks) {
 	}
 }
 
+// removeImported removes the closed times of an earlier import.
+func (t *watermarkTable) removeImported() {
+	t.closedTimes = slices.DeleteFunc(slices.Clone(t.closedTimes), (*steplogpb.ClosedTime).GetIsImported)
+}
+
 // GetWatermarks returns the last logged value of each input, and the latest closed time of each partition. It is nil if there are none.
 func (s *State) GetWatermarks() *steplogpb.Watermarks {
 	if len(s.watermarks.inputs)+len(s.watermarks.closedTimes) == 0 {

@@ -211,6 +211,7 @@ func (m *Machine) consumeControl(pending *Step) {
 		return
 	default:
 		m.operator.AcceptState(pending, pending.control.GetState())
+		m.Watermarks.observeMovedState(pending, pending.control.GetState())
 	}
 	m.appendWhenAdmitted(outcome)
 }

@@ -2,32 +2,22 @@ package stepper
 
 import (
 	"cmp"
-	"strings"
 	"time"
 
 	"furrow.example/furrow/internal/model/ident"
-	"furrow.example/furrow/internal/model/metadata"
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
-	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
-	"furrow.example/furrow/internal/node/dataplane/request"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 	"furrow.example/furrow/internal/node/dataplane/watermark"
 	"furrow.example/furrow/internal/node/dataplane/window"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
-const (
-	// minReportAge is the least age up to which the report of an empty spool is accepted.
-	minReportAge = 2 * time.Second
-	// timerProducer stands for the timers of a source. It is no valid name of a producer.
-	timerProducer = "(timers)"
-)
-
 // Watermarks connects package watermark to one task. It does nothing unless the task is, or leads to, a window or a join.
 type Watermarks struct {
 	*Config
-	// A source has producers, and any other task upstreams. closer is nil unless the task is a window or a join.
+	// A source has producers, and any other task upstreams. A rescaled source has both: its only producer is its timers.
+	// closer is nil unless the task is a window or a join.
 	producers *watermark.Producers
 	upstreams *watermark.Upstreams
 	closer    *watermark.Closer
@@ -56,12 +46,33 @@ func newWatermarks(config *Config) *Watermarks {
 	if spec.IsPerNode(stage) || len(stage.Inputs) == 0 && (!spec.IsRetired(stage) || spec.IsEntry(stage)) {
 		w.producers = watermark.NewProducers(logged.GetInputs())
 	} else {
-		w.upstreams = watermark.NewUpstreams(logged.GetInputs())
+		timers, upstreams := divideInputs(logged)
+		if w.upstreams = watermark.NewUpstreams(upstreams); stage.EventTime == nil && spec.IsRescaledSource(stage) {
+			w.producers = watermark.NewProducers(timers)
+		}
 	}
-	if isCollector := spec.IsPerNode(stage) && stage.Node == ""; stage.EventTime != nil && !isCollector {
-		w.closer = watermark.NewCloser(int(stage.Parallelism), config.Env.ID.Partition(), logged.GetClosedTimes(), now)
-	}
+	w.LoadClosedTimes()
 	return w
+}
+
+// LoadClosedTimes replaces the closed times with those of the log, as an import requires.
+func (w *Watermarks) LoadClosedTimes() {
+	stage := w.Env.GetStage()
+	if isCollector := spec.IsPerNode(stage) && stage.Node == ""; stage.EventTime != nil && !isCollector {
+		w.closer = watermark.NewCloser(int(stage.Parallelism), w.Env.ID.Partition(), w.Appender.State().GetWatermarks().GetClosedTimes(), w.Env.Clock.Now())
+	}
+}
+
+// divideInputs separates the logged inputs of a task that has upstream tasks.
+func divideInputs(logged *steplogpb.Watermarks) (timers, upstreams []*steplogpb.WatermarkInput) {
+	for _, input := range logged.GetInputs() {
+		if input.Name == timerProducer {
+			timers = append(timers, input)
+		} else {
+			upstreams = append(upstreams, input)
+		}
+	}
+	return timers, upstreams
 }
 
 func (w *Watermarks) isOperator() bool { return w.closer != nil && !spec.IsRetired(w.Env.GetStage()) }
@@ -146,18 +157,6 @@ func (w *Watermarks) getSettings(now time.Duration, fleetTime int64) watermark.S
 	}
 }
 
-// encodeProducers returns the table of producers if the log's copy is old, and otherwise nil.
-func (w *Watermarks) encodeProducers() *steplogpb.Watermarks {
-	if w.producers == nil || w.checkTime < w.storeTime+min(w.limits.IdleTimeout, time.Minute) {
-		return nil
-	}
-	encoded, hadProducers := w.producers.EncodeAll(), w.hasStoredProducers
-	if w.storeTime, w.hasStoredProducers = w.checkTime, len(encoded.Inputs) > 0; !hadProducers && !w.hasStoredProducers {
-		return nil
-	}
-	return encoded
-}
-
 // computeOutput returns the task's watermark, unless closed windows have yet to be emitted. It adds a new closed time to step.
 func (w *Watermarks) computeOutput(step *steplogpb.Step, fleetTime int64) (output watermark.Watermark, found bool) {
 	inputs := w.combineInputs(fleetTime)
@@ -181,10 +180,13 @@ func (w *Watermarks) hasDueKey() bool {
 
 func (w *Watermarks) combineInputs(fleetTime int64) watermark.Watermark {
 	stage := w.Env.GetStage()
-	if w.producers == nil {
+	if w.upstreams != nil {
 		senders, isKnown := w.listSenders()
 		if !isKnown {
 			return watermark.Watermark{Time: watermark.None, Holder: "an update of the pipeline"}
+		}
+		if w.producers != nil {
+			w.upstreams.Observe(w.Env.ID, w.producers.Combine(fleetTime, spec.GetDefinedName(stage), "a producer").Encode(), senders)
 		}
 		return w.upstreams.Combine(senders, func(id ident.TaskID) string {
 			return "stage " + spec.GetDefinedName(w.Env.Pipeline.Spec.Stages[id.StageIndex()])
@@ -203,13 +205,17 @@ func (w *Watermarks) combineInputs(fleetTime int64) watermark.Watermark {
 	return combined
 }
 
+// listSenders includes the task itself for the timers of a rescaled source.
 func (w *Watermarks) listSenders() (senders []ident.TaskID, isKnown bool) {
-	return w.Env.Graph.ListOpenSenders(w.Env.ID.StageIndex(), w.Appender.State().GetEndVersion)
+	if senders, isKnown = w.Env.Graph.ListOpenSenders(w.Env.ID.StageIndex(), w.Appender.State().GetEndVersion); w.producers != nil {
+		senders = append(senders, w.Env.ID)
+	}
+	return senders, isKnown
 }
 
 func (w *Watermarks) addOutput(step *steplogpb.Step, output watermark.Watermark) {
 	spacing, version := w.limits.GetInterval(), w.Appender.State().LayoutVersion()
-	if output.IsPermit && w.emitted.IsPermit && w.producers != nil {
+	if output.IsPermit && w.emitted.IsPermit && w.upstreams == nil {
 		spacing = w.limits.GetPermitInterval()
 	}
 	if output == w.emitted && version == w.emittedVersion || w.checkTime < w.emitTime+spacing*9/10 {
@@ -232,87 +238,6 @@ func (w *Watermarks) observeControl(pending *Step) {
 		observed := w.upstreams.Observe(ident.TaskID(pending.Logged.GetUpstream().Task), received, senders)
 		pending.Logged.Watermarks = &steplogpb.Watermarks{Inputs: []*steplogpb.WatermarkInput{observed}}
 	}
-}
-
-// observeSteps precedes the append of batch. The code of a source may set the event times, so it reads those of the outputs.
-func (w *Watermarks) observeSteps(batch []*Step) {
-	if w.producers == nil || len(batch) == 0 || !w.isNeeded() {
-		return
-	}
-	fleetTime, _ := w.readFleetTime()
-	var arrivals []*steplogpb.WatermarkInput
-	observe := func(producer string, eventTime int64) {
-		if eventTime > watermark.GetLatestPlausible(fleetTime) {
-			eventTime = watermark.None
-		}
-		if arrival := w.producers.ObserveMessage(producer, eventTime); arrival != nil {
-			arrivals = append(arrivals, arrival)
-		}
-	}
-	stage := w.Env.GetStage()
-	for _, pending := range batch {
-		switch published := pending.Logged.GetPublished(); {
-		case stage.Node != "" && published != nil:
-			observe(cmp.Or(pending.Message.Stage, "spool"), readEventTime(pending.metadata))
-		case spec.IsPerNode(stage) && published != nil:
-			observe(published.Producer.Name, readEventTime(pending.metadata))
-		case published != nil:
-			observe(published.Producer.Name, findEarliestOutput(pending))
-		case pending.Logged.GetTimer() != nil && w.closer == nil: // The code reads another system.
-			observe(timerProducer, findEarliestOutput(pending))
-		case stage.Source.GetMqtt() != nil:
-			for _, output := range pending.Logged.Outputs { // No topic may pass for a spool.
-				observe(strings.TrimPrefix(string(output.Key), ident.SpoolProducerPrefix), readEventTime(output.Metadata))
-			}
-		}
-		if len(arrivals) > 0 && !pending.isMerged {
-			pending.Logged.Watermarks, arrivals, w.hasChanged, w.hasStoredProducers = &steplogpb.Watermarks{Inputs: arrivals}, nil, true, true
-		}
-	}
-}
-
-func readEventTime(encoded []byte) int64 {
-	if eventTime, found := metadata.ReadEventTime(encoded); found {
-		return eventTime
-	}
-	return watermark.None
-}
-
-// findEarliestOutput returns the lowest event time of the outputs of pending, or that of its input if none has one.
-func findEarliestOutput(pending *Step) int64 {
-	earliest := int64(window.Never)
-	for _, output := range pending.Logged.Outputs {
-		if eventTime, found := metadata.ReadEventTime(output.Metadata); found {
-			earliest = min(earliest, eventTime)
-		}
-	}
-	if earliest == window.Never {
-		return readEventTime(pending.metadata)
-	}
-	return earliest
-}
-
-// Execute answers c, and reports false if it is no report of an empty spool.
-func (w *Watermarks) Execute(c *request.Call) bool {
-	report := c.Request.GetEmptySpool()
-	if report == nil {
-		return false
-	}
-	fleetTime, isConfirmed := w.readFleetTime()
-	if w.producers == nil || !w.isNeeded() || !isConfirmed {
-		c.Complete(&proxypb.Reply{})
-		return true
-	}
-	if arrival := w.producers.ObserveSpool(report.Producer); arrival != nil {
-		w.Appender.Append(&steplogpb.Record{Step: &steplogpb.Step{Watermarks: &steplogpb.Watermarks{Inputs: []*steplogpb.WatermarkInput{arrival}}}})
-		w.hasStoredProducers = true
-	}
-	maxAge := max(minReportAge, 2*w.Env.Network.TimeScale().FailureTimeout())
-	if since := report.SinceUnixNanoseconds; since != 0 && since >= fleetTime-int64(maxAge) {
-		w.producers.ObserveEmptySpool(report.Producer, min(since, fleetTime), report.HeldUnixNanoseconds)
-	}
-	c.Complete(&proxypb.Reply{FleetUnixNanoseconds: fleetTime})
-	return true
 }
 
 // HasWaitingMessages reports whether the task is a window or a join that may hold any message, apart from those of a clock that is ahead.

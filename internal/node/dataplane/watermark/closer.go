@@ -16,7 +16,7 @@ import (
 // for the idle timeout, because producers that start together become known one by one.
 type Closer struct {
 	own *steplogpb.ClosedTime
-	// inherited holds those of rescaled tasks that are later than own. Each applies to the keys of its partition.
+	// inherited holds those of rescaled or exported tasks that are later than own. Each applies to the keys of its partition.
 	inherited []*steplogpb.ClosedTime
 	// frontTime is the latest plausible event time, plus the time for which the inputs have been quiet since.
 	frontTime int64
@@ -38,10 +38,10 @@ func NewCloser(parallelism, partition int, logged []*steplogpb.ClosedTime, now t
 	return c
 }
 
-// Inherit adds the closed times of a predecessor.
+// Inherit adds the closed times of a predecessor. Imported ones leave the wait for the first producers in effect.
 func (c *Closer) Inherit(closedTimes []*steplogpb.ClosedTime) {
 	for _, closed := range closedTimes {
-		if c.isHeld = true; closed.Parallelism != c.own.Parallelism {
+		if c.isHeld = c.isHeld || !closed.IsImported; closed.Parallelism != c.own.Parallelism || closed.IsImported && closed.Partition == c.own.Partition {
 			c.inherited = append(c.inherited, closed)
 		} else if closed.Partition == c.own.Partition && closed.UnixNanoseconds > c.own.UnixNanoseconds {
 			c.own = closed
@@ -56,6 +56,14 @@ func (c *Closer) removeInherited() {
 
 // GetClosedTime returns the closed time of all keys, or None.
 func (c *Closer) GetClosedTime() int64 { return c.own.UnixNanoseconds }
+
+// ListClosedTimes returns all that FindClosedTime uses.
+func (c *Closer) ListClosedTimes() []*steplogpb.ClosedTime {
+	if c.own.UnixNanoseconds == None {
+		return c.inherited
+	}
+	return append(slices.Clip(c.inherited), c.own)
+}
 
 // FindClosedTime returns the closed time of one key.
 func (c *Closer) FindClosedTime(key string) int64 {

@@ -104,15 +104,15 @@ func (p *Producers) ObserveMessage(name string, eventTime int64) (arrival *stepl
 	return nil
 }
 
-// ObserveSpool follows the question of a spool for the fleet's time. It returns what the task must log, if anything.
-func (p *Producers) ObserveSpool(name string) (arrival *steplogpb.WatermarkInput) {
+// AwaitProducer adds a producer before its first message, such as a spool that asks for the fleet's time. It returns what the task must log, if anything.
+func (p *Producers) AwaitProducer(name string) (arrival *steplogpb.WatermarkInput) {
 	if p.inputs[name] != nil {
 		return nil
 	}
 	return p.addProducer(name).encode(name)
 }
 
-// ObserveEmptySpool follows ObserveSpool, if that spool has just been empty after the fleet's clock had shown since. If heldTime
+// ObserveEmptySpool follows AwaitProducer, if that spool has just been empty after the fleet's clock had shown since. If heldTime
 // is not nil, the spool has only been empty of messages before that event time.
 func (p *Producers) ObserveEmptySpool(name string, since int64, heldTime *int64) {
 	in := p.inputs[name]

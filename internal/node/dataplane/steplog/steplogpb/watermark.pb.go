@@ -161,8 +161,10 @@ type ClosedTime struct {
 	Parallelism     uint32                 `protobuf:"varint,1,opt,name=parallelism,proto3" json:"parallelism,omitempty"`
 	Partition       uint32                 `protobuf:"varint,2,opt,name=partition,proto3" json:"partition,omitempty"`
 	UnixNanoseconds int64                  `protobuf:"fixed64,3,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The partition is one of the stage whose state file was imported.
+	IsImported    bool `protobuf:"varint,4,opt,name=is_imported,json=isImported,proto3" json:"is_imported,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClosedTime) Reset() {
@@ -214,6 +216,13 @@ func (x *ClosedTime) GetUnixNanoseconds() int64 {
 		return x.UnixNanoseconds
 	}
 	return 0
+}
+
+func (x *ClosedTime) GetIsImported() bool {
+	if x != nil {
+		return x.IsImported
+	}
+	return false
 }
 
 // Watermarks is a change of what a task knows of event time, or all of that in a State.
@@ -364,12 +373,14 @@ const file_furrow_steplog_v1_watermark_proto_rawDesc = "" +
 	"\twatermark\x18\x02 \x01(\v2\x1c.furrow.steplog.v1.WatermarkR\twatermark\x12\x1d\n" +
 	"\n" +
 	"silence_ms\x18\x03 \x01(\x04R\tsilenceMs\x12\x15\n" +
-	"\x06lag_ms\x18\x04 \x01(\x04R\x05lagMs\"w\n" +
+	"\x06lag_ms\x18\x04 \x01(\x04R\x05lagMs\"\x98\x01\n" +
 	"\n" +
 	"ClosedTime\x12 \n" +
 	"\vparallelism\x18\x01 \x01(\rR\vparallelism\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12)\n" +
-	"\x10unix_nanoseconds\x18\x03 \x01(\x10R\x0funixNanoseconds\"\xb2\x01\n" +
+	"\x10unix_nanoseconds\x18\x03 \x01(\x10R\x0funixNanoseconds\x12\x1f\n" +
+	"\vis_imported\x18\x04 \x01(\bR\n" +
+	"isImported\"\xb2\x01\n" +
 	"\n" +
 	"Watermarks\x129\n" +
 	"\x06inputs\x18\x01 \x03(\v2!.furrow.steplog.v1.WatermarkInputR\x06inputs\x12'\n" +
