@@ -1,6 +1,7 @@
 package detector
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -91,6 +92,14 @@ func (f *testFleet) runOutage(duration, recoveryTime time.Duration, names ...str
 	f.RunFor(duration)
 	f.Reconnect(names...)
 	f.RunFor(recoveryTime)
+}
+
+// recordSurveys gives the first zoneCount zones a distance to another one.
+func (f *testFleet) recordSurveys(zoneCount int) {
+	for index := range zoneCount {
+		survey := controlstate.Survey{Cell: fmt.Sprintf("z%d", index), Distances: []controlstate.Distance{{Cell: "z9", RoundTrip: 40 * time.Millisecond}}}
+		require.NoError(f.t, f.Authority.Apply(controlstate.SetSurvey{Survey: survey})[0])
+	}
 }
 
 func (f *testFleet) hasRecentVerdict(name string) bool {

@@ -117,10 +117,7 @@ func TestNoLocalVerdictWhileOneObserverHearsSuspect(t *testing.T) {
 func TestNoLocalVerdictOnAMeshWithoutAnAccuserInTheCell(t *testing.T) {
 	t.Parallel()
 	fleet := startZonedFleet(t, 1, 30, 30, 9, fleettest.FieldRadio)
-	for _, zone := range []string{"z0", "z1", "z2", "z3"} {
-		survey := controlstate.Survey{Cell: zone, Distances: []controlstate.Distance{{Cell: "z9", RoundTrip: 40 * time.Millisecond}}}
-		require.NoError(t, fleet.Authority.Apply(controlstate.SetSurvey{Survey: survey})[0])
-	}
+	fleet.recordSurveys(4)
 	fleet.assignTasks(4, fleet.Hosts()[9:]...)
 	require.True(t, fleet.Authority.State().HasGeography())
 	verdicts := fleet.recordLocalVerdicts()

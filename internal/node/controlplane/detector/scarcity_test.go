@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/internal/node/controlplane/detector/fleettest"
+	"furrow.example/furrow/internal/platform"
 )
 
 // The zones form three rows of four. A route follows the sender's row, and then the receiver's column. The link between
@@ -55,4 +56,27 @@ func TestReportsBackOffWhileNoVerdictCommits(t *testing.T) {
 		require.True(t, fleet.Authority.State().IsDown(name), name)
 	}
 	require.Less(t, fleet.measureMessageRate(2*time.Second), 1.1*idleRate)
+}
+func TestProofOfFailedRoutesGrowsWithAFlatFleet(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		nodeCount, surveyCount, expectedSuspectCount int
+	}{{99, 0, 2}, {100, 0, 3}, {200, 0, 4}, {200, 4, 2}} {
+		fleet := startFleet(t, 1, test.nodeCount, 9, fleettest.FieldRadio)
+		fleet.recordSurveys(test.surveyCount)
+		fleet.RunFor(time.Second)
+		voter := fleet.detectors[fleettest.FormatName(0)]
+		recordReplies := func(firstIndex, count int) {
+			for index := range count {
+				voter.decider.recordIndirectReply(fleettest.FormatName(firstIndex+index), voter.env.Clock.Now())
+			}
+		}
+		recordReplies(10, test.expectedSuspectCount-1)
+		fleet.RunFor(platform.RouteRepairTimeout)
+		recordReplies(20, test.expectedSuspectCount-1)
+		recordReplies(20, 1)
+		require.False(t, voter.IsDrainingRouteFailure(), "expired and repeated replies must not count: %+v", test)
+		recordReplies(30, 1)
+		require.True(t, voter.IsDrainingRouteFailure(), "%+v", test)
+	}
 }
