@@ -14,6 +14,9 @@ const (
 	retriesPerCommandCopy = 8
 )
 
+// A voter that is short of CPU retransmits once in retriesPerBusyRetransmission timeouts. The replies are probably in its queue.
+const retriesPerBusyRetransmission = 4
+
 // attempt is this voter's effort to decide one instance at the instance's promised ballot. It passes through stages,
 // each named by the request that it broadcasts and retransmits:
 //
@@ -43,6 +46,9 @@ func (r *replica) beginAttempt(target *instance) *attempt {
 	current.retransmission = platform.NewAlarm(r.env.Clock, func() {
 		current.retryCount++
 		current.retransmission.ResetTimeout(r.env.Network, newRetryTimeout(r.env, current.retryCount))
+		if platform.GetExcessQueueDelay(r.env.Network) > 0 && current.retryCount%retriesPerBusyRetransmission != 0 {
+			return
+		}
 		for index, member := range r.config.Voters {
 			if !platform.IsRepetitionRedundant(r.env.Network, member.Name, r.env.Clock.Now()-current.stageStartTime) {
 				r.retransmitRequest(target, index, current.retryCount%retriesPerCommandCopy == 0)

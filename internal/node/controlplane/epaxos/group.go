@@ -103,6 +103,9 @@ func (g *Group) hasCurrentReplica() bool {
 // handleEnvelope routes a message by its epoch. A deleted epoch is answered with a redirect, never with a vote.
 func (g *Group) handleEnvelope(from ident.Member, envelope *epaxospb.Envelope) {
 	epoch := envelope.GetEpoch()
+	if g.replica != nil {
+		g.replica.monitor.noteSender(from)
+	}
 	if announcement := envelope.GetAnnouncement(); announcement != nil {
 		g.handleAnnouncement(from, epoch, announcement)
 		return

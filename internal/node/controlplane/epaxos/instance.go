@@ -129,6 +129,14 @@ func (i *instance) isBarrier() bool {
 	return i.command != nil && i.command.IsReconfigure() && !isAborted
 }
 
+// getBallotOwner returns the index of the voter that is expected to decide the instance.
+func (i *instance) getBallotOwner() int {
+	if i.promisedBallot.isInitial() {
+		return i.id.Coordinator
+	}
+	return i.promisedBallot.voter
+}
+
 // mayOmit reports whether the instance is known to have, or to have been proposed with, dependencies without id.
 func (i *instance) mayOmit(id InstanceID) bool {
 	if i.isCommitted() {

@@ -92,7 +92,10 @@ func (g *Group) beginProbe(
 	started := &probe{getConfig: getConfig, isSufficient: isSufficient, done: done}
 	broadcast := func() {
 		config, body := getConfig(), &epaxospb.Envelope_Probe{Probe: &epaxospb.Probe{Nonce: nonce}}
-		for _, member := range config.Voters {
+		for index, member := range config.Voters {
+			if started.result.config.Epoch == config.Epoch && started.result.responders.all.contains(index) {
+				continue
+			}
 			if retryCount == 0 || !platform.IsRepetitionRedundant(g.env.Network, member.Name, g.env.Clock.Now()-startTime) {
 				g.sendMessage(member.Name, platform.ClassUrgent, &epaxospb.Envelope{Epoch: config.Epoch, Body: body})
 			}

@@ -172,6 +172,11 @@ func (r *replica) handleReconnect(name string) {
 	}
 }
 
+// isSilent reports whether the transport of a voter has acknowledged nothing for the failure timeout. That of a busy one does.
+func (r *replica) isSilent(index int) bool {
+	return r.env.Network.MeasureDelivery(r.config.Voters[index].Name).Silence >= r.env.Network.TimeScale().FailureTimeout()
+}
+
 // sendMessage delivers message to a voter; to this one, before it returns.
 func (r *replica) sendMessage(to int, message *epaxospb.InstanceMessage) {
 	if to == r.self.index {

@@ -15,6 +15,8 @@ const (
 	restartProbeRounds = 10
 	// restartPauseRounds separates its probes.
 	restartPauseRounds = 6
+	// maxOmittedProbes consecutive probes are omitted while another voter reconfigures, which would have to answer them.
+	maxOmittedProbes = 16
 )
 
 // restart runs on a restarted voter until its configuration ends.
@@ -30,6 +32,9 @@ type restart struct {
 	// eligibleCount counts the probes after which this voter could have proposed the Reconfigure.
 	eligibleCount     int
 	hasSkippedIndexes bool
+	// restarted holds the voters that have answered any probe as restarted ones. One that reconfigures is often too busy to answer.
+	restarted           voterSet
+	omissibleProbeCount int
 	// nextVoters is not nil while a Reconfigure waits for the proposal window.
 	nextVoters []ident.Member
 }
@@ -45,17 +50,27 @@ func (s *restart) probeVoters() {
 	if g.restart != s {
 		return
 	}
+	if s.omissibleProbeCount > 0 && s.isAnotherVoterResuming() {
+		s.omissibleProbeCount--
+		s.scheduleProbe()
+		return
+	}
 	g.probeAllVoters(s.replica.config, newRoundsTimeout(g.env, restartProbeRounds), func(result *probeResult) {
 		if g.restart == s {
 			s.handleProbeResult(result)
-			platform.RunAfterTimeout(g.env, newRoundsTimeout(g.env, restartPauseRounds), s.probeVoters)
+			s.scheduleProbe()
 		}
 	})
 }
 
+func (s *restart) scheduleProbe() {
+	platform.RunAfterTimeout(s.group.env, newRoundsTimeout(s.group.env, restartPauseRounds), s.probeVoters)
+}
+
 func (s *restart) handleProbeResult(result *probeResult) {
 	r := s.replica
-	s.nextVoters = nil
+	s.nextVoters, s.omissibleProbeCount = nil, 0
+	s.restarted |= result.responders.all &^ result.responders.unrestarted
 	if !r.quorums.isQuorum(result.responders) {
 		s.group.absence.start()
 		return
@@ -72,7 +87,7 @@ func (s *restart) handleProbeResult(result *probeResult) {
 
 	// The restarted voters propose one probe apart, in the order of the configuration, so that usually only one does.
 	var voters []ident.Member
-	rank, retained := 0, s.selectRetainedVoters(result.responders.all)
+	retained := s.selectRetainedVoters(result.responders.all)
 	for index, member := range r.config.Voters {
 		reply, hasReplied := result.replies[index]
 		if !hasReplied {
@@ -82,16 +97,34 @@ func (s *restart) handleProbeResult(result *probeResult) {
 			continue
 		}
 		voters = append(voters, reply.member)
-		if index < r.self.index && !result.responders.unrestarted.contains(index) {
-			rank++
-		}
+	}
+	s.omissibleProbeCount = maxOmittedProbes
+	if s.isAnotherVoterResuming() {
+		return
 	}
 	s.eligibleCount++
-	if s.eligibleCount > rank {
+	if s.eligibleCount > s.getRank() {
 		s.skipUsedIndexes()
 		s.nextVoters = voters
 		s.submitReconfigure()
 	}
+}
+
+// getRank returns the number of restarted voters that precede this one.
+func (s *restart) getRank() int { return (s.restarted & (1<<s.replica.self.index - 1)).count() }
+
+// isAnotherVoterResuming reports whether a Reconfigure, or the recoveries that precede it, are in progress. They outlast many
+// probes on busy voters, and each further voter that begins adds proposalWindow recoveries and aborts those of the others.
+// The monitor decides those instances if their voter makes no progress.
+func (s *restart) isAnotherVoterResuming() bool {
+	if s.hasSkippedIndexes {
+		return false
+	}
+	r := s.replica
+	return slices.ContainsFunc(r.log.listUncommitted(), func(pending *instance) bool {
+		isSkippedIndex := s.restarted.contains(pending.id.Coordinator) && (s.getRank() > 0 || !pending.promisedBallot.isInitial())
+		return (isSkippedIndex || r.log.hasBarrier()) && !r.isSilent(pending.getBallotOwner())
+	})
 }
 
 // selectRetainedVoters extends responders to TolerantVoterCount, first with the voters that may still have their disks.
