@@ -20,6 +20,7 @@ bug, named by its id where it has one. [Open leads](open-leads.md) are suspicion
 - [The radio is the bottleneck, one node at a time](decisions/radio-load.md)
 - [Where the time goes when radio, CPU or disk is scarce](decisions/scarcity-time-breakdown.md)
 - [Voters that sustained their own overload](decisions/slow-voters.md)
+- [Recoveries on overloaded voters after a power cut](decisions/restart-storm.md)
 - [One time scale, and learning the length of fades](decisions/time-scale.md)
 - [A transport that sends less when its link is full](decisions/transport-scarcity.md)
 

@@ -16,7 +16,7 @@
 - After a restart of 1,000 nodes, the voters needed 10 to 22 s to hear each other. [Two changes](decisions/reactor.md#after-a-restart-of-a-large-fleet) address that, but were not run at that size.
 - In the simulator, all of `degraded_radio` without churn has a latency p99 of about 30 s, and needs over 30 s to drain; a third of it has 8 s. The cause is not traced.
 - With 1,000 nodes on 500 machines (`6afe2e6e`), single pipelines stalled throughout a one-way partition of 50 nodes, each of which got its verdict. Three such partitions of 5 in 60 simulated nodes stalled none.
-- After a simulated restart of all nodes, [slow voters can spend 35 s in EPaxos recoveries](decisions/failover-tail.md#what-remains) before any join completes.
+- After a restart of all nodes, [several overloaded voters can still reconfigure at once](decisions/restart-storm.md#what-remains).
 - A failover during a planned move [can take over 2 s](decisions/failover-tail.md#what-remains) in the simulator.
 - With another random stream, `TestStandbyIsColdWhileItsTaskHasABacklog` timed out before the standby was hot again, and a subscription in
   `TestConsumerThatFirstSubscribesDuringAReplacementIsToldOnce` never opened. Both came from one unpublished version of the placement's sampling, and are not traced.

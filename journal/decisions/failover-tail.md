@@ -61,7 +61,7 @@ The only comparison on real processes ran on a host that was 95% busy, and two o
 | `cluster status` hung without a quorum. | The query has a deadline of about 7 s and replaces silent delegates. The client gives a repeated attempt 8 s. |
 | An overloaded voter was never replaced. | It is replaced after three missed probes, 5 s apart, unless over a quarter of the voters miss them. |
 | Successors sent 2,621 commands while the voters were slow. | From 100 nodes, a successor leaves its assignment to the voters for up to 10 s, while its predecessor stays failed. |
-| `routes have failed` was logged 13 times without a mesh, and delayed verdicts by 3 s. | A flat fleet needs one more node that hears the suspect for each 100 nodes. This has no test of its own. |
+| `routes have failed` was logged 13 times without a mesh, and delayed verdicts by 3 s. | A flat fleet needs one more node that hears the suspect for each 100 nodes. |
 
 None was run again at that size. Simulated restarts with slow CPUs, seed 1:
 
@@ -78,12 +78,11 @@ Single seeds overstate this. Restarts of 45 nodes, by the CPU time of a message:
 | The same, with both changes disabled | 0 of 9 | | 4 of 6 |
 | Duration, s | 13 to 21 | 18 to 67 | 23 to 85 |
 
-`TestSlowFleetKeepsItsTasksAfterAPowerCut` first used 3 ms, and so depended on its seed. It now uses 1.5 ms, and the two changes have unit tests.
+The remaining moves came from [a storm of EPaxos recoveries](restart-storm.md).
 
 ## What remains
 
-- **Overloaded voters recover each other's instances for tens of seconds after a restart.** With 45 nodes, 2 ms and seed 1, they began about 1,100 recoveries in 35 s, up to 15 for one instance,
-  and no join completed meanwhile. Later, gaps of over 2 s between joins end the voters' wait, and a voter that is new awaits nobody.
+- A gap of over 2 s between joins ends the voters' wait after a restart, and a voter that is new awaits nobody.
 - An owner that fails while a planned move prepares is succeeded by the move's target, which may lack the log. That took 2.1 to 2.5 s in the simulator, although the displaced hot standby needs 0.65 s.
   The successor, the upstream owners and the voters must all prefer the same node, so the record has to show whether the target is ready.
 - A new standby could fetch its missing entries at the suspicion: about 140 ms for 0.4% of the samples.

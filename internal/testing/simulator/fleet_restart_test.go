@@ -1,6 +1,7 @@
 package simulator_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -18,10 +19,10 @@ type fleetRestart struct {
 }
 
 // restartFleet cuts the power of nodeCount nodes with five tasks each. They start again within a second, and then need messageTime for each message.
-func restartFleet(t testing.TB, nodeCount int, messageTime time.Duration) (result fleetRestart) {
+func restartFleet(t testing.TB, seed uint64, nodeCount int, messageTime time.Duration) (result fleetRestart) {
 	link := simulator.RadioLink
 	link.HasTransport, link.BytesPerSecond = true, 2_500_000
-	cluster, err := simulator.StartCluster(simulator.Options{Seed: 1, NodeCount: 3, ZoneCount: 20, Link: link})
+	cluster, err := simulator.StartCluster(simulator.Options{Seed: seed, NodeCount: 3, ZoneCount: 20, Link: link})
 	require.NoError(t, err)
 	world := cluster.World
 	for len(world.Hosts()) < nodeCount {
@@ -75,17 +76,22 @@ func restartFleet(t testing.TB, nodeCount int, messageTime time.Duration) (resul
 
 func TestSlowFleetKeepsItsTasksAfterAPowerCut(t *testing.T) {
 	t.Parallel()
-	result := restartFleet(t, 45, 1500*time.Microsecond)
-	require.Zero(t, result.verdictCount)
-	require.Zero(t, result.movedCount)
-	require.Equal(t, result.taskCount, result.takeoverCount)
+	for _, seed := range []uint64{1, 3} {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			result := restartFleet(t, seed, 45, 3*time.Millisecond)
+			require.Zero(t, result.verdictCount)
+			require.Zero(t, result.movedCount)
+			require.Equal(t, result.taskCount, result.takeoverCount)
+		})
+	}
 }
 
 // BenchmarkFleetRestart loads the voters like those of a fleet of 1,000 nodes that need 200 µs for a message.
 func BenchmarkFleetRestart(b *testing.B) {
 	const nodeCount = 160
 	for b.Loop() {
-		result := restartFleet(b, nodeCount, 1000*200*time.Microsecond/nodeCount)
+		result := restartFleet(b, 1, nodeCount, 1000*200*time.Microsecond/nodeCount)
 		b.ReportMetric(result.duration.Seconds(), "restart-s")
 		b.ReportMetric(float64(result.verdictCount), "verdicts")
 		b.ReportMetric(float64(result.movedCount)/float64(result.taskCount), "moves/task")

@@ -122,7 +122,8 @@ func (d *localDecider) advanceInvestigation(current *investigation, now time.Dur
 		return
 	}
 	d.alarm.FireWithin(limits.probeInterval)
-	if current.phase == phaseOpen && current.supportsSuspicion(now, limits) && current.countAccusers(now) >= current.observerCount-1 {
+	if current.phase == phaseOpen && current.supportsSuspicion(now, limits) && current.countAccusers(now) >= current.observerCount-1 &&
+		!d.restart.mayBeStalled(current, now) {
 		current.phase, current.isAnnounced = phaseSuspected, true
 		d.env.Logger.Info("node suspected", "node", current.node.Member.Name)
 		d.announceHealth(current, Suspected)

@@ -15,6 +15,8 @@ const (
 	// For restartPeriod after its join, a restarted node waits for at least restartTimeout.
 	restartPeriod  = 20 * time.Second
 	restartTimeout = 1200 * time.Millisecond
+	// busyRestartTimeout replaces restartTimeout while the node is behind. The others then probably stall for longer, too.
+	busyRestartTimeout = 3 * time.Second
 	// The fleet is restarting while one in rejoinShareDivisor of its nodes joins again within each rejoinWindow.
 	rejoinShareDivisor = 50
 	rejoinWindow       = 2 * time.Second
@@ -80,5 +82,11 @@ func (t *restartTracker) mayBeRecovering(current *investigation, now time.Durati
 	if current.observerCount == 0 {
 		return t.isAwaited(current.node.Member.Name)
 	}
-	return t.isRecovering(now) && current.getSilence(now) < restartTimeout
+	return t.isRecovering(now) && current.getSilence(now) < restartTimeout || t.mayBeStalled(current, now)
+}
+
+// mayBeStalled reports whether the announcement of a suspicion has to wait, too. The scheduler avoids a suspect as an owner,
+// and its standbys fetch their inputs.
+func (t *restartTracker) mayBeStalled(current *investigation, now time.Duration) bool {
+	return t.isRecovering(now) && current.getSilence(now) < busyRestartTimeout && t.env.Budget.IsBehind()
 }
