@@ -28,6 +28,8 @@ All are simulated. The fleet of 45 nodes, seeds 1 to 18:
 | All changes to EPaxos | 2 | 16 to 35 | 26 to 38 |
 | With the detector's change | 0 | 16 to 35 | 26 to 38 |
 
+Seeds 19 to 42, which guided no change, moved no task either, and took 28 to 45 s.
+
 15 voters alone, five seeds: seconds until most are in the next epoch, by the CPU time of a message.
 
 | | 1 ms | 2 ms | 3 ms | 5 ms |
