@@ -49,3 +49,23 @@ func TestStandbyTakesOverAndIsAssignedWithoutAVotersVerdict(t *testing.T) {
 		require.Equal(t, 1, eventCounts["log opened"], "the successor has been replaced")
 	}
 }
+
+// From 100 nodes, a successor leaves its assignment to the voters while it considers the owner failed.
+func TestSuccessorKeepsItsTaskAfterAFalseLocalVerdictInALargeCluster(t *testing.T) {
+	t.Parallel()
+	cluster, err := simulator.StartCluster(simulator.Options{Seed: 1, NodeCount: 100})
+	require.NoError(t, err)
+	c := addChain(t, cluster, "chain")
+	record, eventCounts := c.GetTask(c.source), c.countEvents()
+	require.NotContains(t, listNames(c.Node(record.Standby).Control.State().Voters()), record.Standby)
+	c.hideSilencesFromVoters()
+
+	c.World.Isolate(record.Owner.Name)
+	c.World.RunFor(800 * time.Millisecond) // The silence outlasts the standby's investigation.
+	require.Equal(t, 1, eventCounts["log opened"])
+	c.World.Rejoin(record.Owner.Name)
+	c.publish(100, 0)
+	require.Equal(t, record.Standby, c.getOwner(c.source))
+	require.Equal(t, 1, eventCounts["log opened"], "the successor has been replaced")
+	c.requireDelivery()
+}

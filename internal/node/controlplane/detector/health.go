@@ -77,6 +77,11 @@ func (t *healthTable) hasVoterVerdict(name string) bool {
 	return !found || node.Status == controlstate.NodeDown || t.getHealth(name) == Failed && !t.notices[name].isLocal
 }
 
+// findLocalVerdict returns the record of the named node if it is Failed by the verdicts of local deciders alone.
+func (t *healthTable) findLocalVerdict(name string) (node *controlstate.Node, found bool) {
+	return t.notices[name].node, t.getHealth(name) == Failed && !t.hasVoterVerdict(name)
+}
+
 func (t *healthTable) isVerdictImminent(name string) bool {
 	return t.getHealth(name) == Suspected && t.notices[name].isImminent
 }

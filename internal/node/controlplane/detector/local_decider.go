@@ -47,6 +47,7 @@ func newLocalDecider(voter *decider, observer *observer) *localDecider {
 		restart: voter.restart, learnFromSilence: voter.learnFromSilence,
 	}
 	d.alarm = platform.NewAlarm(d.env.Clock, d.advanceInvestigations)
+	d.health.localVerdictListeners = append(d.health.localVerdictListeners, d.scheduleVerdictCheck)
 	return d
 }
 
@@ -93,6 +94,32 @@ func (d *localDecider) handleProbeReply(from ident.Member, reply *detectorpb.Pro
 		current.phase, current.closeAt = phaseRefuted, d.env.Clock.Now()+d.timing.getTimeout() // The join of the restarted node moves its tasks.
 	}
 	d.handleSignOfLife(from)
+	if node, isFailed := d.health.findLocalVerdict(from.Name); isFailed && node.Member == from {
+		d.health.storeNotice(heldNotice{node: node, health: Alive, isLocal: true})
+	}
+}
+
+// scheduleVerdictCheck makes a standby probe the named node once per timeout, while only local deciders have declared it failed. The
+// retraction of such a verdict may be lost, overtake it, or follow the end of the investigation. The successor would then wait for
+// the voters until the notice expires, and the live owner would renew its assignment first.
+func (d *localDecider) scheduleVerdictCheck(name string) {
+	isSuccessor := func(task *controlstate.Task) bool {
+		return task.Standby == d.env.Self.Name || task.SecondStandby == d.env.Self.Name
+	}
+	if !slices.ContainsFunc(d.state.TasksOwnedBy(name), isSuccessor) {
+		return
+	}
+	d.env.Clock.AfterFunc(d.timing.getTimeout(), func() {
+		if node, isFailed := d.health.findLocalVerdict(name); isFailed {
+			d.sendProbe(node.Member)
+			d.scheduleVerdictCheck(name)
+		}
+	})
+}
+
+func (d *localDecider) sendProbe(suspect ident.Member) {
+	probe := &detectorpb.Probe{Incarnation: suspect.Incarnation, IsLocal: true}
+	sendDatagram(d.env, &detectorpb.Envelope{Message: &detectorpb.Envelope_Probe{Probe: probe}}, suspect.Name)
 }
 
 func (d *localDecider) advanceInvestigations() {
@@ -142,8 +169,7 @@ func (d *localDecider) advanceInvestigation(current *investigation, now time.Dur
 	isConclusive := isUnanimous || lacksOneObserver && current.hasRequestedProbes && !current.awaitsIndirectProbes(now, limits)
 	if now >= current.nextProbeAt && isNearVerdict && (isUnanimous || lacksOneObserver || !current.areReportsDue(now, limits)) {
 		current.firstProbeAt, current.nextProbeAt = cmp.Or(current.firstProbeAt, now), now+limits.probeInterval/2
-		probe := &detectorpb.Probe{Incarnation: current.node.Member.Incarnation, IsLocal: true}
-		sendDatagram(d.env, &detectorpb.Envelope{Message: &detectorpb.Envelope_Probe{Probe: probe}}, current.node.Member.Name)
+		d.sendProbe(current.node.Member)
 	}
 	hasProbed := current.firstProbeAt != 0 && now-current.firstProbeAt >= limits.responseTime+limits.jitterAllowance+limits.probeInterval
 	switch {
