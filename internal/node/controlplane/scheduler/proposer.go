@@ -37,8 +37,11 @@ func newProposer(shared *view) *proposer {
 // proposeFailover proposes the failure of node together with the new owners and standbys of its tasks. It needs no
 // other proof of a quorum, because a decider reaches a verdict only while it hears one.
 // isDuplicate means that an earlier plan may have started other successors, which this one must not displace before it commits.
+//
+// A duplicate is skipped while a failover of this voter is in flight. The earlier command is then probably just as slow, and each
+// further one conflicts with it. The verdict is repeated until node is Down.
 func (p *proposer) proposeFailover(node *controlstate.Node, isDuplicate bool) {
-	if p.canAct() {
+	if p.canAct() && (!isDuplicate || p.pendingFailoverCount == 0) {
 		failover := p.startPlan()
 		failover.markDown(node)
 		steps := failover.computeSteps()

@@ -67,6 +67,29 @@ func TestSecondDeciderActsWhenFirstFailsAfterItsVerdict(t *testing.T) {
 	require.Greater(t, delay, minBackoff)
 }
 
+func TestSlowConsensusGetsFewDuplicateFailovers(t *testing.T) {
+	t.Parallel()
+	fleet := startSurveyFleet(t, 1)
+	var names []string
+	for _, node := range fleet.state.Nodes() {
+		if name := node.Member.Name; !slices.Contains(fleet.state.Voters(), node.Member) && len(fleet.state.TasksOwnedBy(name)) > 0 {
+			names = append(names, name)
+		}
+	}
+	names = names[:6]
+	fleet.Authority.CommitDelay = 2500 * time.Millisecond
+	fleet.Disconnect(names...)
+	fleet.waitUntil(4*time.Second, func() bool { return !slices.ContainsFunc(names, func(name string) bool { return !fleet.state.IsDown(name) }) })
+	markDownCount := 0
+	for _, operations := range fleet.proposals {
+		if _, isMarkDown := operations[0].(controlstate.MarkDown); isMarkDown {
+			markDownCount++
+		}
+	}
+	require.LessOrEqual(t, markDownCount, len(names)+len(fleet.state.Voters()), "one for each node, and one duplicate for each voter")
+	fleet.waitUntil(15*time.Second, fleet.areAllTasksProtected)
+}
+
 func TestQuickRestartFailsTasksOver(t *testing.T) {
 	t.Parallel()
 	fleet := startSurveyFleet(t, 1)
