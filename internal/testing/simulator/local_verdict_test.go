@@ -72,7 +72,7 @@ func TestSuccessorKeepsItsTaskAfterAFalseLocalVerdictInALargeCluster(t *testing.
 
 func TestSuccessorsOfNeighborsFindEachOtherWhileConsensusStalls(t *testing.T) {
 	t.Parallel()
-	cluster, err := simulator.StartCluster(simulator.Options{Seed: 1, NodeCount: 40})
+	cluster, err := simulator.StartCluster(simulator.Options{Seed: 1, NodeCount: 100})
 	require.NoError(t, err)
 	c := addChain(t, cluster, "chain")
 	source, sink := c.GetTask(c.source), c.GetTask(c.sink)

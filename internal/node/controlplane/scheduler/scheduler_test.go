@@ -79,7 +79,9 @@ func TestSlowConsensusGetsFewDuplicateFailovers(t *testing.T) {
 	names = names[:6]
 	fleet.Authority.CommitDelay = 2500 * time.Millisecond
 	fleet.Disconnect(names...)
-	fleet.waitUntil(4*time.Second, func() bool { return !slices.ContainsFunc(names, func(name string) bool { return !fleet.state.IsDown(name) }) })
+	fleet.waitUntil(4*time.Second, func() bool {
+		return !slices.ContainsFunc(names, func(name string) bool { return !fleet.state.IsDown(name) })
+	})
 	markDownCount := 0
 	for _, operations := range fleet.proposals {
 		if _, isMarkDown := operations[0].(controlstate.MarkDown); isMarkDown {

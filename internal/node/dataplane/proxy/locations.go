@@ -16,8 +16,12 @@ import (
 // Each goes to one witness, and more than half of those know the owner.
 const lookupInterval = 500 * time.Millisecond
 
-// minLookupRetryCount timeouts of a subscription outlast a fade and the usual assignment.
-const minLookupRetryCount = 2
+const (
+	// minLookupRetryCount timeouts of a subscription outlast a fade and the usual assignment.
+	minLookupRetryCount = 2
+	// From minLookupClusterSize nodes, a mass failure can delay assignments by seconds although there is a quorum.
+	minLookupClusterSize = 100
+)
 
 // Location is a task's owner. Node is empty while the task is unplaced or unknown.
 type Location struct {
@@ -143,8 +147,8 @@ func (p *Proxy) sendLookups() {
 // announces itself only to the owners and standbys of its consumers. Any other successor of a consumer would wait for consensus.
 func (p *Proxy) hasSilentOwner(task ident.TaskID) bool {
 	state := p.config.Control.State()
-	return slices.ContainsFunc(p.subscriptions[task], func(s *Subscription) bool {
-		return s.deliveryCount == 0 && s.retryCount >= minLookupRetryCount && state.HasProtocol4() && !state.IsDown(s.location.Node)
+	return state.CountNodes() >= minLookupClusterSize && state.HasProtocol4() && slices.ContainsFunc(p.subscriptions[task], func(s *Subscription) bool {
+		return s.deliveryCount == 0 && s.retryCount >= minLookupRetryCount && !state.IsDown(s.location.Node)
 	})
 }
 
