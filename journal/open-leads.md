@@ -17,6 +17,8 @@
 - In the simulator, all of `degraded_radio` without churn has a latency p99 of about 30 s, and needs over 30 s to drain; a third of it has 8 s. The cause is not traced.
 - With 1,000 nodes on 500 machines (`6afe2e6e`), single pipelines stalled throughout a one-way partition of 50 nodes, each of which got its verdict. Three such partitions of 5 in 60 simulated nodes stalled none.
 - After a restart of all nodes, [several overloaded voters can still reconfigure at once](decisions/restart-storm.md#what-remains).
+- With 2,000 nodes, a power loss of 180 [stalled consensus for 10 s](decisions/failover-tail.md#the-second-run-with-2000-nodes), and tasks that had lost their standby too waited for it. The three fixes were not run at that size.
+- With long fades, an optional replacement of witnesses waits 40 s or more, and again after a move. That probably [failed one random trial](decisions/failover-tail.md#the-second-run-with-2000-nodes).
 - A failover during a planned move [can take over 2 s](decisions/failover-tail.md#what-remains) in the simulator.
 - With another random stream, `TestStandbyIsColdWhileItsTaskHasABacklog` timed out before the standby was hot again, and a subscription in
   `TestConsumerThatFirstSubscribesDuringAReplacementIsToldOnce` never opened. Both came from one unpublished version of the placement's sampling, and are not traced.

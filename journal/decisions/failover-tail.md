@@ -80,9 +80,62 @@ Single seeds overstate this. Restarts of 45 nodes, by the CPU time of a message:
 
 The remaining moves came from [a storm of EPaxos recoveries](restart-storm.md).
 
+## The second run with 2,000 nodes
+
+`1fa52ac3`, seed 1002: a failover p50 / p99 of 741 / 6,082 ms, and 452 false failovers. The classes come from the nodes' logs and the fault log.
+
+The power loss of 180 tractors stalled consensus for about 10 s, and 13 voters logged a full link. They reached 2,605 verdicts on 181 nodes, each of which could become a
+command that conflicts with the earlier ones. The owners also closed about 3,000 ranges in five of those seconds, to replace witnesses. Nearly every slow sample needed consensus in that time.
+
+| Of 9,545 takeovers, over 3 s until the first output | Count; over 6 s | Cause | Change |
+| --- | --- | --- | --- |
+| The standby was lost too | 54; 41 | At least 44 took two assignments. In the traced ones, the first named the dead standby. | 1 |
+| The log opened, and the replay waited | 29; 13 | In 19, the upstream task had just moved too. Its successor announces itself only to the consumer's owner and standby. | 1, 2 |
+| The log opened, and no input came | 9; 6 | Five are sources. Probably the gateway's view lagged. | 1 |
+| A closed range | 22; 1 | The owner was replacing its witnesses, so no claim could succeed. | 1 |
+| A second loss, or a late witness quorum | 15; 5 | The slowest, 32 s, fenced only when the tractors returned. | None |
+
+Those are the times to a commit. Six of the report's 20 slowest samples, five of them over 33 s, had committed within 1.6 s. Their delivery waited for a downstream task
+that the testbed counts as unavailable, because another of its inputs had no live replica. The testbed excuses that task, but not these.
+
+| False failovers | Count | Change |
+| --- | ---: | --- |
+| A verdict on a running node; 196 within seconds of a scheduled fault or its end, when the hosts are busiest | 248 | None |
+| After a false local verdict, the live owner renewed its assignment and displaced the successor. That counts a second time. | 107 | 3 |
+| The same after a voter's verdict, or a late assignment displaced the successor by a third node | 41 | 1 |
+| A verdict 2 to 12 s earlier; in two of three traced cases, a late command | 42 | 1 |
+| Not classified | 14 | |
+
+None of the changes was run at that size. Each has a simulated test that fails without it.
+
+1. A voter skips a duplicate verdict while a failover of its own is in flight. For six losses and a commit time of 2.5 s, nine voters propose 11 commands instead of 65.
+2. From 100 nodes, a subscriber asks the witnesses after two unanswered attempts, also with a quorum. With consensus stopped, such a successor used to wait for it.
+   Without the size limit, the random trials broke no promise, but two failed. The limit followed those failures, and avoids them without fixing them; the trials now never run this path.
+   `GraphChanges` drew no fault at `entries handed over`, which it otherwise draws three times in 100 seeds. In seed 32 of `PerNodeStages`, a task kept two stale witnesses beyond the
+   60 s limit. Probably a learned fade of 2 s had stretched the wait for their optional replacement, which a planned move then restarted.
+3. A standby probes a node that only local deciders have declared failed. It could miss the retraction, and then waited 3 s for the voters, while the owner waits only 2 s.
+
+The first change alone, for a simulated power loss of 20 in 120 idle nodes. The voters' links are narrowed to stand for a larger fleet. At their full 1,250 kB/s, it changed nothing on four seeds.
+
+| Voters' links; seed | p90 / p99 until the log is open, s | With the change | Also delaying a mass failure's plans by 125 ms |
+| --- | --- | --- | --- |
+| 180 kB/s; 1 | 7.3 / 7.6 | 4.4 / 5.1 | 0.9 / 4.3 |
+| 220 kB/s; 2 | 1.0 / 4.1 | 0.6 / 1.0 | 0.7 / 4.2 |
+| 220 kB/s; 3 | 4.5 / 5.3 | 0.7 / 4.5 | 3.2 / 4.3 |
+| 220 kB/s; 4 | 0.8 / 4.0 | 1.1 / 4.1 | 0.8 / 1.1 |
+
+The delay was to let the plan see the standby's loss. It showed no consistent gain, and raised the p90 by 7 to 115 ms on full-rate links, so it was not kept.
+At 100 kB/s, no assignment finished in 12 s without the change, and 32 did with it.
+
 ## What remains
 
 - A gap of over 2 s between joins ends the voters' wait after a restart, and a voter that is new awaits nobody.
+- **An assignment to a dead standby costs a second command, and nothing starts before the first has executed.** The third node cannot simply claim: the first assignment would end it.
+  An `Assign` could name a fallback owner, which the state machine takes if the first is Down.
+- A voter still repeats its verdict, with notices to all dependents and voters, and sends one command for each lost node. Required witness replacements start within 2 s, even while failovers wait for consensus.
+- With a quorum, a gateway that only publishes asks no witness for a source's successor.
+- The stall margin is a trade-off that these two runs do not settle. With it, the suspicion's p90 / p99 rose from 402 / 805 to 659 / 1,247 ms, and the verdict's p99 of 1,493 ms alone takes the whole target.
+  False failovers fell from 574 to 452, but the seed, the steal time and other code differ too.
 - An owner that fails while a planned move prepares is succeeded by the move's target, which may lack the log. That took 2.1 to 2.5 s in the simulator, although the displaced hot standby needs 0.65 s.
   The successor, the upstream owners and the voters must all prefer the same node, so the record has to show whether the target is ready.
 - A new standby could fetch its missing entries at the suspicion: about 140 ms for 0.4% of the samples.
