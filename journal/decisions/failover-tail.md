@@ -110,9 +110,8 @@ None of the changes was run at that size. Each has a simulated test that fails w
 
 1. A voter skips a duplicate verdict while a failover of its own is in flight. For six losses and a commit time of 2.5 s, nine voters propose 11 commands instead of 65.
 2. From 100 nodes, a subscriber asks the witnesses after two unanswered attempts, also with a quorum. With consensus stopped, such a successor used to wait for it.
-   Without the size limit, the random trials broke no promise, but two failed. The limit followed those failures, and avoids them without fixing them; the trials now never run this path.
-   `GraphChanges` drew no fault at `entries handed over`, which it otherwise draws three times in 100 seeds. In seed 32 of `PerNodeStages`, a task kept two stale witnesses beyond the
-   60 s limit. Probably a learned fade of 2 s had stretched the wait for their optional replacement, which a planned move then restarted.
+   Without the size limit, the random trials broke no promise, but in seed 32 of `PerNodeStages` a task kept two stale witnesses beyond the 60 s limit. Probably a learned fade of 2 s
+   had stretched the wait for their optional replacement, which a planned move then restarted. The size limit followed that failure and avoids it without fixing it; the trials now never run this path.
 3. A standby probes a node that only local deciders have declared failed. It could miss the retraction, and then waited 3 s for the voters, while the owner waits only 2 s.
 
 The first change alone, for a simulated power loss of 20 in 120 idle nodes. The voters' links are narrowed to stand for a larger fleet. At their full 1,250 kB/s, it changed nothing on four seeds.
