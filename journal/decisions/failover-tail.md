@@ -109,9 +109,9 @@ that the testbed counts as unavailable, because another of its inputs had no liv
 None of the changes was run at that size. Each has a simulated test that fails without it.
 
 1. A voter skips a duplicate verdict while a failover of its own is in flight. For six losses and a commit time of 2.5 s, nine voters propose 11 commands instead of 65.
-2. From 100 nodes, a subscriber asks the witnesses after two unanswered attempts, also with a quorum. With consensus stopped, such a successor used to wait for it.
-   Without the size limit, the random trials broke no promise, but in seed 32 of `PerNodeStages` a task kept two stale witnesses beyond the 60 s limit. Probably a learned fade of 2 s
-   had stretched the wait for their optional replacement, which a planned move then restarted. The size limit followed that failure and avoids it without fixing it; the trials now never run this path.
+2. **Removed again** (`f28ab731`): a subscriber asks the witnesses after two unanswered attempts, also with a quorum. With consensus stopped, such a successor waits for it.
+   The random trials broke no promise, but in seed 32 of `PerNodeStages` a task kept two stale witnesses beyond the 60 s limit. Probably a learned fade of 2 s
+   had stretched the wait for their optional replacement, which a planned move then restarted. A limit to 100 nodes or more (`c6129c2e`) only hid this path from the trials, so both were removed until that failure is understood.
 3. A standby probes a node that only local deciders have declared failed. It could miss the retraction, and then waited 3 s for the voters, while the owner waits only 2 s.
 
 The first change alone, for a simulated power loss of 20 in 120 idle nodes. The voters' links are narrowed to stand for a larger fleet. At their full 1,250 kB/s, it changed nothing on four seeds.

@@ -44,7 +44,7 @@ func RunChangeTrial(seed uint64) TrialResult {
 		for _, producer := range t.producers {
 			producer.OnAcknowledged = nil // Its search for copies assumes the first graph.
 		}
-		t.faults.eventChoices = append([]string{"entries handed over", "moved state received", "task released"}, ChangeEvents...) // Few rounds have these three.
+		t.faults.eventChoices = append([]string{"moved state received", "task released"}, ChangeEvents...) // Few rounds have these two.
 		t.faults.repeatDuringRounds(changeInterval, t.changeGraph)
 		t.followOutputs()
 		return t.runRounds()

@@ -69,30 +69,3 @@ func TestSuccessorKeepsItsTaskAfterAFalseLocalVerdictInALargeCluster(t *testing.
 	require.Equal(t, 1, eventCounts["log opened"], "the successor has been replaced")
 	c.requireDelivery()
 }
-
-func TestSuccessorsOfNeighborsFindEachOtherWhileConsensusStalls(t *testing.T) {
-	t.Parallel()
-	cluster, err := simulator.StartCluster(simulator.Options{Seed: 1, NodeCount: 100})
-	require.NoError(t, err)
-	c := addChain(t, cluster, "chain")
-	source, sink := c.GetTask(c.source), c.GetTask(c.sink)
-	lost := []string{source.Owner.Name, sink.Owner.Name, sink.Standby} // The source's successor announces itself to the last two.
-	require.NotContains(t, lost, source.Standby)
-	c.World.Intercept = func(packet sim.Packet) bool { return packet.Service != platform.ServiceConsensus }
-
-	eventCounts := c.countEvents()
-	hasSinkCommitted := false
-	c.OnEvent(func(host, message string) {
-		hasSinkCommitted = hasSinkCommitted || message == "first output committed" && host != source.Standby
-	})
-	c.publish(10, 0) // The last ones have not reached the sink's log.
-	c.crashNodes(lost...)
-	c.World.RunFor(3 * time.Second)
-	require.True(t, c.Node(source.Standby).Control.IsConnected())
-	require.Zero(t, eventCounts["task assigned"])
-	require.Equal(t, 2, eventCounts["log opened"])
-	require.True(t, hasSinkCommitted)
-
-	c.World.Intercept = nil
-	c.requireDelivery()
-}

@@ -16,13 +16,6 @@ import (
 // Each goes to one witness, and more than half of those know the owner.
 const lookupInterval = 500 * time.Millisecond
 
-const (
-	// minLookupRetryCount timeouts of a subscription outlast a fade and the usual assignment.
-	minLookupRetryCount = 2
-	// From minLookupClusterSize nodes, a mass failure can delay assignments by seconds although there is a quorum.
-	minLookupClusterSize = 100
-)
-
 // Location is a task's owner. Node is empty while the task is unplaced or unknown.
 type Location struct {
 	Node string
@@ -124,10 +117,11 @@ func (p *Proxy) expireAnnouncements(change controlstate.Change) {
 // sendLookups asks witnesses for newer owners while the control state cannot name them.
 func (p *Proxy) sendLookups() {
 	p.env.Clock.AfterFunc(p.env.Network.TimeScale().ScaleInterval(lookupInterval), p.sendLookups)
-	tasks, isConnected := slices.Collect(maps.Keys(p.subscriptions)), p.config.Control.IsConnected()
-	if isConnected {
-		tasks = slices.DeleteFunc(tasks, func(task ident.TaskID) bool { return !p.hasSilentOwner(task) })
-	} else if p.config.ListAddressedTasks != nil {
+	if p.config.Control.IsConnected() {
+		return
+	}
+	tasks := slices.Collect(maps.Keys(p.subscriptions))
+	if p.config.ListAddressedTasks != nil {
 		tasks = append(tasks, p.config.ListAddressedTasks()...)
 	}
 	slices.Sort(tasks)
@@ -135,21 +129,9 @@ func (p *Proxy) sendLookups() {
 	for _, task := range slices.Compact(tasks) {
 		if record, found := p.config.Control.State().Task(task); found && record.HasClaims && len(record.Witnesses.Members) > 0 {
 			lookup := &proxypb.Lookup{Node: p.env.Self.Name, IsGateway: p.config.Service == platform.ServiceGateway, Ballot: p.findNewestOwner(task).ballot}
-			witness := record.Witnesses.Members[p.lookupCount%len(record.Witnesses.Members)].Name
-			if !isConnected || p.env.Network.HasSession(witness) || p.env.Budget.AdmitOptional(platform.WorkDial) {
-				p.SendLookup(task, witness, lookup)
-			}
+			p.SendLookup(task, record.Witnesses.Members[p.lookupCount%len(record.Witnesses.Members)].Name, lookup)
 		}
 	}
-}
-
-// hasSilentOwner reports whether a subscription to task has had no answer from a node that is not Down yet. A successor
-// announces itself only to the owners and standbys of its consumers. Any other successor of a consumer would wait for consensus.
-func (p *Proxy) hasSilentOwner(task ident.TaskID) bool {
-	state := p.config.Control.State()
-	return state.CountNodes() >= minLookupClusterSize && state.HasProtocol4() && slices.ContainsFunc(p.subscriptions[task], func(s *Subscription) bool {
-		return s.deliveryCount == 0 && s.retryCount >= minLookupRetryCount && !state.IsDown(s.location.Node)
-	})
 }
 
 // SendLookup sends lookup to the tasks of the named node.
