@@ -133,3 +133,40 @@ func TestKeyOfAFailedTaskIsReadableWithoutAQuorum(t *testing.T) {
 	r.World.RunFor(2 * time.Second)
 	require.Equal(t, 1, number)
 }
+
+func TestReadsOfAKeyNeverGoBackAcrossPartitions(t *testing.T) {
+	t.Parallel()
+	for minorityCount := 1; minorityCount <= 3; minorityCount++ {
+		r := startKeyReader(t, uint64(minorityCount))
+		r.commitNumber(1)
+		highestNumber, readCount := 1, 0
+		for number := 2; number < 600; number++ {
+			r.producer.Publish("plot", fmt.Append(nil, number))
+			minNumber := max(highestNumber, number-r.producer.PendingCount())
+			r.startRead(r.DrawActiveNode().Env.Self.Name, func(read int) {
+				require.GreaterOrEqual(t, read, minNumber)
+				highestNumber, readCount = max(highestNumber, read), readCount+1
+			})
+			switch number % 300 {
+			case 50:
+				r.separateNodes(r.GetTaskStatus(r.id).Replicas[:minorityCount])
+			case 180:
+				r.World.Heal()
+			}
+			r.World.RunFor(30 * time.Millisecond)
+		}
+		require.Greater(t, readCount, 300)
+	}
+}
+
+// separateNodes drops the messages between the named nodes and the others.
+func (r *keyReader) separateNodes(names []string) {
+	for _, host := range r.World.Hosts() {
+		for _, name := range names {
+			if !slices.Contains(names, host.Name) {
+				r.World.Block(name, host.Name)
+				r.World.Block(host.Name, name)
+			}
+		}
+	}
+}
