@@ -1,6 +1,6 @@
 TOOLS := $(CURDIR)/bin/tools
 
-.PHONY: build release test test-packages test-tools generate simulate defects models
+.PHONY: build release test test-packages test-tools test-arm generate simulate defects models
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -100,6 +100,16 @@ test-audit: test-packages
 
 test-testbed:
 	$(GO_TEST) -count 1 -parallel $$(($$(nproc) < 4 ? 1 : $$(nproc) / 4)) -race ./internal/testing/testbed
+
+ARM_PACKAGES ?= $(UNIT_PACKAGES) ./internal/node/...
+
+# Runs the unit tests for 64-bit and 32-bit ARM under Debian's qemu-user. It is too slow for `make test`.
+# journal/decisions/arm-emulation.md lists the tests that need more than the emulator provides.
+test-arm: test-packages
+	@status=0; for target in arm64:qemu-aarch64 arm:qemu-arm; do \
+		echo "GOARCH=$${target%:*}"; \
+		CGO_ENABLED=0 GOARCH=$${target%:*} GOARM=7 $(GO_TEST) -exec $${target#*:} $(ARM_PACKAGES) || status=1; \
+	done; exit $$status
 
 SEEDS ?= 10000
 FIRST_SEED ?= 1000

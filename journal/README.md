@@ -87,6 +87,7 @@ bug, named by its id where it has one. [Open leads](open-leads.md) are suspicion
 - [Keyed state](decisions/keyed-state.md)
 - [Event time, windows and expiry](decisions/event-time.md)
 - [Large messages](decisions/large-messages.md)
+- [Small messages through each client](decisions/small-messages.md)
 - [Large steps](decisions/large-steps.md)
 - [Live changes](decisions/live-changes.md)
 - [Per-node stages](decisions/per-node-stages.md)
@@ -122,6 +123,7 @@ bug, named by its id where it has one. [Open leads](open-leads.md) are suspicion
 - [Defaults that lost data or let someone in](decisions/access-defaults.md)
 - [A dashboard that a radio fleet can afford](decisions/dashboard.md)
 - [One definition of health](decisions/pipeline-health.md)
+- [ARM under emulation](decisions/arm-emulation.md)
 - [Where latency goes, and reading one key](decisions/where-latency-goes.md)
 - [Revoking API tokens](decisions/token-revocation.md)
 - [The operations that users wait for](decisions/user-operations.md)

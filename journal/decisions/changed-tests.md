@@ -224,3 +224,12 @@ An independent model tester judged these. The verdicts are by reading unless the
 | The simulator's `containsAnyMarker` | As strict: it joins only adjacent fragments of one disk. It takes a message's output for the message, so it shows nothing about a final snapshot in another record. | |
 | The three tests of backlog shares in `replog` | Justified: exact values of the new rule. No owner can report a load above `MaxLoad`. | |
 | `TestLargeMessagesOnEqualNarrowLinksDegradeNoNode` | Stricter: no expected failure, and no added time. | |
+
+## The views of latency
+
+An independent model tester read both changes, and ran both tests.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `testMetrics` (`5c094709`) | A pipeline with one task on a node has 52 series instead of 2. A second pipeline has a `ttl` and a window. | Accepted. The count is still exact, is taken before the second pipeline exists, and follows a documented feature. Every documented metric is still required, though now from any owner of the two pipelines. |
+| `TestHealth` (`9f2c4164`) | Two patterns end with the new column of the priority. The remedy must name the quorum. | Stricter. Both patterns are still anchored, and the timeout is unchanged. |

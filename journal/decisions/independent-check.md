@@ -430,3 +430,20 @@ It is fixed (`TestExportHasTheTimersThatTheStepsOfAFinalSnapshotSet`).
 - The rolling upgrade passed, in one run.
 
 The [changed tests](changed-tests.md#final-snapshots-acks-and-large-messages-after-d988ee97) have their own verdicts.
+
+# Reading one key, and the views of latency
+
+An independent model tester read this code, and used it on five real nodes. No read was wrong.
+
+- **`state get`.** Each step stored and emitted a random token, so a value that never committed differs from its result. Five Python clients, each bound to one node, made 5,288 reads during 6,615 steps of 20 kB. The faults were two kills and
+  two stops of an owner, three rescales, a move, and twice a kill of all three replicas after the followers had been stopped. Each read equaled a result, had its entries from one step, and was no older than any earlier result or read.
+  Partitions ran in the simulator (`TestReadsOfAKeyNeverGoBackAcrossPartitions`). Expired entries, keys with NUL, escapes and 4,096 bytes, and all four roles behaved as documented. No compaction was forced or observed, and Go's API ran only through the CLI.
+- **Latency.** With a handler of 30 ms behind a replicated stage, a spool and a per-node stage, the lag of `pipeline top`, `pipeline list` and Python was the backlog divided by the rate. `top` continued across the owner's kill.
+  One screenshot of the dashboard had the right stages, spools and failover.
+
+| Finding | Now |
+| --- | --- |
+| Each row of `pipeline top` wrapped in a terminal of 80 columns. | Two columns are omitted below 100. Checked in tmux, without a test. |
+| A name of 4,097 bytes was refused as having 4,098. | Fixed. |
+| `Fetch` transferred 26 times the bytes of small results. | [Fixed for one partition](small-messages.md). |
+| When a node with 19,000 spooled messages was killed, its pipeline went from `late` to `healthy`. | Unchanged. The manual says that a node out of range does not count. |
