@@ -8,9 +8,12 @@
   By reading, the checker gives this report for a correct history too: epoch 117 is a claim, a claimant runs steps before it has won, and an owner that outbids it keeps its instance.
   The checker ranks that instance by its first epoch, and so takes the starved claimant for the newest. If the report recurs, look for `ballot raised` in the log of the former owner.
 - A window awaits a silent topic of an MQTT source only for `idle_timeout`, so the messages of a vehicle that publishes through a broker after an absence are late.
+- After a rollback of a per-node disk, releasing the held output of a new timer can still end the hold of a restored one, which then uploads duplicates: after 16,384 timer records without a release, or in a later per-node stage.
 
 ## Hang
 
+- `priorities` missed its delivery deadline for bulk messages with seed 2, by 7 s, and with seed 1001, by 0.7 s at 28% of steal time. On real processes, bulk carries only about 300 messages a second, probably because a late CPU is taken for a queue.
+- With seed 1003, `scarce_cpu` had two unavailable tasks and a latency of up to 36 s. It is not traced.
 - On a starved host, `frames_16mib` [delivered no frame for up to 110 s](decisions/large-messages.md#measurements). Planned moves no longer interrupt the transfers, but false failovers do; it was not run again.
   On one core, one failover of `frames_4mib` took 16 s without any such event, and is not traced.
 - After a restart of 1,000 nodes, the voters needed 10 to 22 s to hear each other. [Two changes](decisions/reactor.md#after-a-restart-of-a-large-fleet) address that, but were not run at that size.

@@ -25,7 +25,7 @@ var scarcityCatalog = []defect{{
 		{
 			file:     "internal/network/transport/probe.go",
 			original: "mayBeFade := p.measureSilence(now) < 2*t.TimeScale().FailureTimeout()",
-			mutated:  "mayBeFade := true",
+			mutated:  "mayBeFade := t != nil",
 		},
 		{
 			file:     "internal/network/congestion/capacity.go",

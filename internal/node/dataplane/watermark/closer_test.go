@@ -15,7 +15,7 @@ func TestImportedMessagesWaitForTheirProducers(t *testing.T) {
 	closer := watermark.NewCloser(1, 0, nil, 0)
 	closer.ObserveEventTime(latestTime, fleetTime)
 	for now := time.Duration(0); now <= idleTimeout; now += 5 * time.Second {
-		require.EqualValues(t, watermark.None, closer.GetClosedTime(), now)
+		require.EqualValues(t, int64(watermark.None), closer.GetClosedTime(), now)
 		permit := watermark.Watermark{Time: fleetTime + int64(now), IsPermit: true}
 		closer.Advance(permit, watermark.Settings{IdleTimeout: idleTimeout, Now: now, FleetTime: permit.Time, HasMessages: true})
 	}
