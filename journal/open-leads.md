@@ -65,6 +65,7 @@
 
 ## Security
 
+- The fix of SECURITY-4 has little margin: 24 concurrent JSON messages of 16 MiB take a node to 320 to 500 MiB. It exceeded the reproducer's limit of 512 MiB in 1 of 16 runs at `aff2f1fb`, and in 2 of 16 at `d988ee97`.
 - Without a token, each connection can fill its receive window of 8 MiB. Authenticated streams have no shared budget.
 - The authority has no name constraints, and the list of revoked nodes is unsigned. Either change needs the offline key or the hosts in advance.
 
